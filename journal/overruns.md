@@ -59,6 +59,70 @@ So the limit on lanes now lasts for those 100 ms too, and 60 runs of wide hosts 
 The checker used to give such calls half a deadline after a cut. It now gives none. If the rest of a running call is more than a whole window of the
 new allowance, the host's ledger says so: the allowance falls to that rest, and the whole way when the call ends.
 
+## The limit
+
+Take two runs that are the same until a call ends. In one it takes what all before it took, and in the other `X` seconds more. A host starts the same call in both.
+If it spends a share `u` of its allowance `a` in the first run, spread evenly, the second's window holds `u + X (1 - a) / a`. Three things follow, for any design.
+
+1. **No room is enough for every call.** One item of over `1.05 a` seconds passes the limit by itself.
+2. **In overload there is no room.** No baseline may be refused under the hard limit, so `u` is that limit. A baseline of 4 ms that turns tenfold then gives 1.13 at 0.3, and 1.25 at 0.15.
+3. **Short calls buy room only while their fixed parts are affordable.** Let calls cost `f`, and let baselines' items take `m` of the lane now and `B` lanes if they turned dear. With `r` calls a second, a call
+   needs about `B / r`, and has `a - m - r f`. So some `r` is safe only if `B < (a - m)² / 4f`, give or take the spend that leaves the window meanwhile.
+   At 0.3, with calls of 1 ms and 500 requests a second, that is a baseline of about 40 ms.
+
+So the best that a host can do is to overspend only by a call that nothing warned of, or by one item. We had assumed that hosts were at that limit. They were not.
+
+## Calls that had been warned of
+
+A trace of the known case, in which short lists turn full, showed the first slow call *fitting*. The second and third overspent. There were three causes.
+
+| cause | mended by |
+| --- | --- |
+| After an overrun, no call was cut below 2 ms *by the forecast*, which was the figure that had just proved wrong. | `SlowSpell` |
+| The pace takes three wild calls to move. It then puts much of the rise down to the fixed part: 6 ms, for a true 0.8. Short calls bear that out, and the next long one overruns. | `SlowSpell` |
+| Waiting requests kept the pace that they came with, as did those whose first call was shared. | They are priced again when the pace jumps. |
+
+`SlowSpell` needs no model. If `m` items took `t`, more take at most `t / m` each, whatever the fixed part. A stall costs one smaller call, whose time then lowers the bound.
+
+We first kept the last overrun as a ratio to the forecast, and quartered it with each call that had none. But a request's own later calls never overrun, since they go by its first, and
+the forecast moves under the ratio. That failed 2 of 60 random spells, and 3 when only first calls counted. With the bound, 3 of 600 failed, at 1.052 or less: a twofold slowdown on a small allowance was too little to count as an overrun,
+and calls were rounded up by half an item. An overrun now counts from half of what a full window forgives, and none of the 600 fails. The test runs 200 of them.
+
+## Room for the worst case
+
+Two more risks can be foreseen. Calls now hold only what the window could take in the worst case, but baselines are spread over no more calls than the allowance pays for in half of their time.
+That condition is what [an earlier attempt](bugs/cheap-items-thinned-shared-baselines.md) lacked.
+
+**Short lists.** Shared baselines that seem cheap may turn ten times dearer than the policy says. One simulated host, with calls of 1 ms and a baseline of 30 ms by the policy; the highest second of eight runs, before and now:
+
+| allowance; requests a second | 2 times the policy | 3 | 5 | 10 |
+| --- | --- | --- | --- | --- |
+| 0.3; 50 | 1.03, 1.03 | 1.61, 1.03 | 1.02, 1.02 | 1.13, 1.01 |
+| 0.3; 100 | 1.02, 1.02 | 1.19, 1.02 | 1.02, 1.04 | 1.26, 1.04 |
+| 0.3; 200 | 1.04, 1.04 | 1.03, 1.03 | 1.13, 1.16 | 1.52, 1.55 |
+| 0.3; 500 | 1.18, 1.18 | 1.51, 1.33 | 1.62, 1.62 | 3.34, 2.36 |
+| 0.5; 500 | 1.17, 1.04 | 1.62, 1.07 | 2.00, 1.24 | 1.55, 1.62 |
+
+The third point above puts the limit at about 3.5 times for the third row, 1.4 for the fourth and 4 for the last, where we reach just under 3. The fourth row also refuses nearly half of its cheap baselines, as it did before.
+Letting late baselines wait for a fair call, or not hurry one, halved that and made another test refuse. Neither was kept.
+
+**A kind of request that is far dearer than it says.** One in 150 took 110 times as long, on a host at 0.3. Each used to overspend. Now the first does, and its cost is the scorer's worst case for 15 s, and for eight times as long at each repeat.
+
+| after the first such request | highest second | refused, of 200 | got depth |
+| --- | --- | --- | --- |
+| before | 1.48 | 30 | 28% |
+| now | 0.91 | 3 to 9 | 9 to 19% |
+| now, with shared calls | 0.94 | 5 to 10 | 7 to 17% |
+
+That is dear, so only a host that has truly passed 1.05 pays it. Judging what baselines can afford by their load, in place of the window's fullness, doubled the peak in the third row above: that load includes the fixed parts.
+
+**What it costs where nothing is wrong.** Shares of the optimum, simulated with free processors for 12 to 30 s:
+
+| | `steady` | `accelerators` | `fast_cards` | `costly_calls` | `heavy_baselines` | `accelerators`, capped at 0.4; two seeds |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 0.996 | 0.960 | 0.994 | 0.982 | 0.919 | 0.950, 0.943 |
+| with both sections' changes | the same | the same | the same | the same | 0.921 | the same |
+
 ## A ledger on a stalled disk
 
 A store to a mapped file waits for the disk whenever the kernel has cleaned that page, so preparing segments ahead would not be enough. A queue in the

@@ -11,5 +11,6 @@
   10 s at most, which holds the mean (`Overruns.AreRepaidOutOfDepthWhichThenReturns`). The second itself, and ten seconds that end with it, still overspend.
 - **Tried and undone.** Baselines in overload left 1.4% of the allowance as room. The highest second of six simulated seeds went from 1.29, 1.16, 1.10 and 1.08
   to 1.27, 1.16, 1.09 and 1.06 at the four allowances, and up to 5% more were refused.
-- **Not built:** a short first call for every request after an overrun. Each host would have to overspend once to learn of it, and every stall would then cost calls.
+- **Hosts are at [that limit](../overruns.md#the-limit):** only the first call of a slow spell, or a single item, passes 1.05. Three simulated seeds of a tenfold slowdown in overload give 1.23 to 1.28, 1.11 to 1.15, 1.08 to 1.10
+  and 1.05 to 1.06, where the limit for a mean baseline is 1.25, 1.13, 1.08 and 1.05.
 - **Tests,** expected to fail: `KnownBug.ACallThatCannotBeStoppedAndTurnsFarSlowerOverspendsItsHost`, `KnownBug.ABaselineThatTurnsTenfoldSlowerInOverloadOverspendsItsHost`.

@@ -21,6 +21,7 @@ ten seconds can hold beyond 1.01. No baseline waits for that debt.
   That is not proven to be more than chance: of 48 seeds, one or two refuse so with every design, the old one too. The matcher now sees no deeper debt than it did.
 - **Cost.** Under a divided budget, depth returns later after an overload of over a second: by 0.6 s after one of ten seconds, where baselines then take half of the budget.
   That run of 24 s lost 5 points of its share of the optimum. Undivided budgets are as they were.
+- **It came back with leases,** at 1.021. A host kept the debt only under a cap of its own, and the neighbour that takes the baselines need have none. Any cap in the fleet now counts.
 - **Test.** `Crowding.DepthRepays*`.
 
 ## Depth that was bought before: open

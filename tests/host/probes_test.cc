@@ -263,6 +263,16 @@ TEST_P(HostProbes, ABusyHostProbesABaselineWhoseUnitHasRisen) {
   }
 }
 
+TEST_P(HostProbes, EvenAShortItemOfAProbeWaitsForRoomInAFullWindow) {
+  Begin(true, 1, 0.1);
+  Random random(1);
+  for (int request = 0; request < 6000; ++request, RunFor(FromMillis(20 * random.Uniform()))) {
+    const std::string caller = absl::StrCat(request);
+    request % 20 == 0 ? AdmitDear(FromMillis(2.9), {.caller = caller}) : Admit();
+  }
+  EXPECT_LE(Peak() / 0.1, 1.05);
+}
+
 TEST_P(HostProbes, AMixOfTrulyDearRequestsKeepsToTheBudget) {
   if (GetParam() == Calls::kInterruptible) GTEST_SKIP() << "the rig stops such calls by the usual cost";
   Begin();

@@ -138,6 +138,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
       run.result.push_back(result);
     }
     run.ends += transit_;
+    run.result.front().uncharged = transit_;
     calls_.push_back(std::move(call));
   }
 

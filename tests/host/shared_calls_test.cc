@@ -330,6 +330,7 @@ TEST_F(KnownBugOfBounds, ADefaultThatIsFarTooHighRefusesSharedBaselinesWhoseItem
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 
+// Calls of one baseline each already fill the allowance, so none can have room for 90 ms.
 TEST_F(KnownBugOfBounds, ItemsFarAboveAnUndeclaredBoundOverspendAfterShortLists) {
   Begin();
   call_ = FromMillis(1);

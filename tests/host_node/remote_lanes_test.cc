@@ -134,6 +134,7 @@ class RemoteLanesTest : public testing::Test {
       call.Finish();
     });
     EXPECT_FALSE(Score({1})[0].failed);
+    EXPECT_GE(result_[0].took + result_[0].uncharged, milliseconds(100));
     return result_[0].took;
   }
 

@@ -31,8 +31,9 @@ constexpr float kQuick = 0.75F;
 constexpr int kCallsToRebase = 16;
 constexpr float kReturnedMemory = 0.99F;
 constexpr float kCompanionsMemory = 0.1F;
-// A call has room to take ten times its forecast, so a full list may be this many times what it is sized by.
-constexpr float kFullListTimes = 5;
+// A call has room to take so many times its forecast, so a full list may be more than it is sized by.
+constexpr float kRoomTimes = 10;
+constexpr float kFullListTimes = kRoomTimes / 2;
 // What is left of a bound after each call whose counted items are far below it.
 constexpr float kBoundMemory = 0.8F;
 constexpr Duration kDearestHalves = std::chrono::minutes(10);
@@ -183,6 +184,7 @@ void Pace::Age(Time now, Duration longest) {
     if (shortest_ms > Millis(longest)) tracker = Tracker(tracker.at());
     tracker.MarkStale();
   };
+  aged_at_ = now;
   if (keys_.empty()) return;
   const bool slow = host_.factor() > kSlowHost || host_.fixed() > kDearCallMs;
   age(host_, baseline_, slow ? kSlowHostLapse : kLapse);
@@ -208,6 +210,7 @@ Pace::Bounds Pace::BoundsOf(ScorerKey key, Compute estimated) const {
   Bounds bounds;
   bounds.item = {known.max_item_cost_us * 1e-3F * known.stated};
   bounds.declared = known.max_item_cost_us > 0;
+  bounds.worst_seen = known.worst.At(aged_at_);
   if (bounds.declared || lists_ == ShortLists::kHarmless) return bounds;
   const Compute by_policy = ItemByPolicy(key);
   const Compute seen = estimated * known.dearest.pace / kFullListTimes;
@@ -218,6 +221,7 @@ Pace::Bounds Pace::BoundsOf(ScorerKey key, Compute estimated) const {
   // While a scorer's usual drops are being learned, its pace is too high.
   if (lists_ == ShortLists::kUnseen) bounds.of_dearest_list = seen;
   bounds.of_full_list = std::max(seen, suspect ? full : Compute{});
+  if (suspect) bounds.worst_of_full_list = std::min(full, known.counted_bound / kFullListTimes) * kRoomTimes;
   return bounds;
 }
 

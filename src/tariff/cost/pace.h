@@ -9,6 +9,7 @@
 
 #include "tariff/cost/unit_costs.h"
 #include "tariff/cost/warm_cost.h"
+#include "tariff/cost/worst_case.h"
 
 namespace tariff {
 
@@ -52,6 +53,10 @@ class Pace {
     // its list costs: by the dearest lists that the host has had lately, and by the policy's figure too.
     Compute of_dearest_list;
     Compute of_full_list;
+    // Worst cases, which calls allow for only as far as baselines stay on time: of a list that turns full and
+    // ten times dearer than the policy says, and of the last overspend. Each is 0 if there is no such risk.
+    Compute worst_of_full_list;
+    Compute worst_seen;
   };
 
   // Unless `calls_cost`, the fixed part is known to be 0. Paces with different `number`s share no key.
@@ -66,6 +71,7 @@ class Pace {
 
   // Returns whether work was being chosen by a lower figure until then.
   bool Observe(Time now, ScorerKey key, const Observation& call);
+  WorstCase& worst_case(ScorerKey key) { return At(key).worst; }
   // A stale figure is dropped if it makes even a call of one item longer than `longest`.
   void Age(Time now, Duration longest);
   // Whether the scorer has not run for so long that even the policy's figure may be what keeps it out.
@@ -155,6 +161,7 @@ class Pace {
     // 0 if the policy declares none.
     float max_item_cost_us = 0;
     WarmCost warm{};
+    WorstCase worst{};
   };
 
   Known& At(ScorerKey key) { return known_[key - first_key_]; }
@@ -178,6 +185,7 @@ class Pace {
   std::vector<Known> known_;
   std::vector<ScorerKey> keys_;
   Tracker host_;
+  Time aged_at_ = kLongAgo;
   // The scorer that `host_` follows, and the policy's.
   ScorerKey baseline_ = first_key_;
   ScorerKey next_baseline_ = first_key_;

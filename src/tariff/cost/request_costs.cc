@@ -57,7 +57,8 @@ void RequestCosts::Reprice(const Pace& pace) {
     plan_.call[scorer] = pace.PlannedShareOfFixed(line.key) * line.discount;
     plan_.full_call[scorer] = pace.PlannedFullCall(line.key) * line.discount;
     if (line.next == Next::kProbe) line.short_call = ShortCall(pace.Fixed(line.key));
-    if (Tried(scorer)) continue;
+    // A call that it shared has shown nothing of its own cost.
+    if (Tried(scorer) && (line.timed || Awaited(scorer))) continue;
     line.pace = pace.Of(line.key);
     line.bounds = pace.BoundsOf(line.key, line.estimate * (Doubted(scorer) ? line.discount : 1));
     plan_.item[scorer] = line.estimate * pace.PlannedOf(line.key) * line.discount;
@@ -102,12 +103,17 @@ Compute RequestCosts::ItemCost(int scorer, bool optional) const {
 RequestCosts::Sizing RequestCosts::SizingOf(int scorer, bool optional) const {
   const Line& line = lines_[scorer];
   const Compute item = ItemCost(scorer, optional);
-  Sizing sizing{item, item, std::numeric_limits<float>::infinity(), Awaited(scorer)};
+  Sizing sizing{item, item, item, std::numeric_limits<float>::infinity(), Awaited(scorer)};
   if (!line.timed || plan_.batch_items > 0 || line.bounds.declared)
     sizing.bound = std::max(item, line.bounds.item);
+  // Optional work is already sized by a full list.
+  if (!line.timed)
+    sizing.worst = std::max({item, line.bounds.worst_seen, optional ? item : line.bounds.worst_of_full_list});
   if (!line.timed) sizing.bound = std::max(sizing.bound, line.usual * line.pace);
+  // A statement up to this is not put to the meter, though a full window has no room for it.
+  if (AwaitsProbe(scorer)) sizing.bound = std::max(sizing.bound, kShortCall);
   // The statement is the item's bound. As its mean it would need room for ten times as much.
-  if (Doubted(scorer) && !Tried(scorer)) sizing.item = std::min(item, kShortCall);
+  if (Doubted(scorer) && !Tried(scorer)) sizing.item = sizing.worst = std::min(item, kShortCall);
   if (line.next == Next::kProbe)
     sizing.most_items = Tried(scorer) ? std::max(line.short_call / item, 1.F) : 1;
   // A full list's items may cost more than they are metered by, so one goes ahead.

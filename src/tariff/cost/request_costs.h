@@ -16,10 +16,11 @@ namespace tariff {
 // and then follows the request's own calls. Scorers are numbered as in its pipeline.
 class RequestCosts {
  public:
-  // How a scorer's next call is to be made. `item` is at most `bound`.
+  // How a scorer's next call is to be made. `item` is at most `bound`, and at most `worst`.
   struct Sizing {
     Compute item;
     Compute bound;
+    Compute worst;
     float most_items = 0;
     // It is to be shared with no other request.
     bool alone = false;
@@ -50,7 +51,7 @@ class RequestCosts {
 
   // For lanes whose calls hold this many items at most. Reprice must follow.
   void LimitCalls(int batch_items) { plan_.batch_items = batch_items; }
-  // Takes up a new pace, for the scorers that it has not tried itself.
+  // Takes up a new pace, for the scorers that it has not timed itself.
   void Reprice(const Pace& pace);
   // The means to plan by, which are lower than the measured ones where those are stale or being probed.
   const UnitCosts& plan() const { return plan_; }
@@ -138,7 +139,7 @@ class RequestCosts {
     Compute usual;
     // In its caller's unit, or 0.
     float statement = 0;
-    // These three follow the host's pace until it is tried.
+    // These three follow the host's pace until it is timed.
     float pace = 1;
     Pace::Bounds bounds;
     Compute short_call;

@@ -30,7 +30,9 @@ double DeepestDebt(double allowance) { return -std::max(kDebtMs * allowance, kLe
 
 // In microseconds. A run can be off by this much, which on a tiny allowance is more than the limit leaves
 // of 1.05.
-double Spare(double allowance) { return std::max(0.0, 300 - (1.05 - kWindowLimit) * allowance * 1e6); }
+double Spare(double allowance) {
+  return std::max(0.0, 300 - (kPromisedLimit - kWindowLimit) * allowance * 1e6);
+}
 
 Duration RoundDown(double us) { return Duration(static_cast<int64_t>(std::max(us, 0.0))); }
 Duration RoundUp(double us) { return RoundDown(std::ceil(us) + 1); }
@@ -72,8 +74,8 @@ void WindowMeter::SetAllowance(Time now, double allowance, Time asked_at, Time l
   }
 }
 
-void WindowMeter::Record(Time start, Duration took) {
-  runs_.push_back({start, start + took});
+void WindowMeter::Record(Time start, Duration took, Duration later) {
+  runs_.push_back({start + later, start + later + took});
   spent_ += took;
   // A raise may have come during the run.
   const Step& earlier =

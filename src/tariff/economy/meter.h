@@ -8,8 +8,9 @@
 
 namespace tariff {
 
-// The most that a lane may spend in any window, as a multiple of its allowance. The promise is 1.05, and an
-// item may overrun.
+// The most that a lane may spend in any window, as a multiple of its allowance. The meter stays under the
+// promise, since an item may overrun.
+inline constexpr double kPromisedLimit = 1.05;
 inline constexpr double kWindowLimit = 1.046;
 // How far a lane may run ahead of that pace. Its work is paid for this long after it ends, at the latest.
 inline constexpr Duration kLongestLead = FromMillis(400);
@@ -38,7 +39,8 @@ class WindowMeter {
   double allowance() const { return steps_.back().allowance; }
   // From then on, no more than that accrues.
   Time settled_at() const { return std::max(opens_at_, steps_.back().from); }
-  void Record(Time start, Duration took);
+  // The work may have been done up to `later` after that, so it stays in the window for as much longer.
+  void Record(Time start, Duration took, Duration later = {});
   // In the trailing window.
   Duration Spent(Time now) const;
 

@@ -64,10 +64,17 @@ Time TryRun(Time now, const Workload& work, Job& job) {
   const Job::Ready ready = job.ready().value_or(Job::Ready{});
   const bool optional = job.has_baseline();
   int items = ItemsToTake(now, work, job, ready);
-  const MeteredLanes::Wish wish{FromMillis(work.paces.Fixed(ready.scorer).amount),
-                                FromMillis(ready.item_cost.amount * static_cast<float>(items)) + Duration(1),
-                                FromMillis(ready.item_cost.amount) + Duration(1), optional,
-                                ready.item_bound / ready.item_cost};
+  const Duration mean = FromMillis(ready.item_cost.amount * static_cast<float>(items)) + Duration(1);
+  const MeteredLanes::Wish wish{.fixed = FromMillis(work.paces.Fixed(ready.scorer).amount),
+                                .items = mean,
+                                .item = FromMillis(ready.item_cost.amount) + Duration(1),
+                                .optional = optional,
+                                .bound_times = ready.item_bound / ready.item_cost,
+                                .worst_times = ready.item_worst / ready.item_cost,
+                                .baselines = optional ? Duration{} : mean,
+                                .baselines_by = BaselineMaySpreadUntil(job),
+                                .exact_item = ready.item_cost,
+                                .scorer = ready.scorer};
   MeteredLanes::Permit permit = work.lanes.Ask(now, wish);
   if (!permit) return permit.start;
   if (!work.Open(job)) return now;
@@ -155,6 +162,8 @@ Time BaselineMayWaitUntil(const Job& job) {
   const bool young = job.due() + job.reserved() - job.arrived() >= deadline * 3 / 5;
   return job.arrived() + (young ? Rhythm::For(deadline).pulse : Duration::zero());
 }
+
+Time BaselineMaySpreadUntil(const Job& job) { return job.arrived() + (job.due() - job.arrived()) / 2; }
 
 Time AnswerMayWaitUntil(Time ready, const Job& job) {
   if (!job.hold_after() || ready - job.arrived() < *job.hold_after()) return ready;

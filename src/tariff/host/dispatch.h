@@ -37,6 +37,8 @@ Time StartSharedCalls(Time now, const Workload& work);
 // Until then a request's baseline need not be sent: its final answer may be ready by then, or another answer
 // whose write it can share.
 Time BaselineMayWaitUntil(const Job& job);
+// Until then it may be cut into more calls than it needs, so that each has room for its worst case.
+Time BaselineMaySpreadUntil(const Job& job);
 // The same for a final answer that is `ready` then, if the matcher lets it wait.
 Time AnswerMayWaitUntil(Time ready, const Job& job);
 

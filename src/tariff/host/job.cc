@@ -239,6 +239,7 @@ std::optional<Job::Ready> Job::ReadyFor(const Depth& depth, bool optional) const
               .items = static_cast<int>(std::min(static_cast<float>(claim->items.size()), sizing.most_items)),
               .item_cost = sizing.item,
               .item_bound = sizing.bound,
+              .item_worst = sizing.worst,
               .stage_items = stage.items,
               .later_stages = static_cast<int>(depth.stages.size()) - claim->stage - 1,
               .untried = !costs_.Tried(stage.scorer),

@@ -45,6 +45,8 @@ class Job : public std::enable_shared_from_this<Job> {
     Compute item_cost;
     // The most that one may take, which is no less.
     Compute item_bound;
+    // The same in the worst case, which yields to baselines that would be late.
+    Compute item_worst;
     // Of the whole stage, and how many stages follow.
     int stage_items = 0;
     int later_stages = 0;
@@ -61,6 +63,7 @@ class Job : public std::enable_shared_from_this<Job> {
     void AsOneItem(int count) {
       item_cost = item_cost * static_cast<float>(count);
       item_bound = item_bound * static_cast<float>(count);
+      item_worst = item_worst * static_cast<float>(count);
       items = stage_items = 1;
       alone = true;
     }

@@ -55,6 +55,9 @@ struct BatchResult {
   std::string malformed{};
   // How many of the scored items came back, if the ranker may leave some out.
   std::optional<int> returned{};
+  // On a call's first batch: how long the call lasted beyond its lane time, as on its way to a ranker and
+  // back. Nobody knows whether that came before the work or after it.
+  Duration uncharged{};
 };
 
 // One for each batch of the call, in order.

@@ -15,6 +15,8 @@ constexpr double kOverrun = 1.5;
 // A baseline that overruns into a full window is stuck, so a lane counts as blocked without room for that. It
 // asks for at most this share of a window, or a tiny allowance would never have the room.
 constexpr double kSpareShare = 0.04;
+// Of the allowance: a window with less than this unspent is nearly full.
+constexpr double kNearlyFull = 0.25;
 constexpr Duration kLeastRun = FromMillis(2);
 // Debts must still be paid off when all optional work is withheld.
 constexpr double kLeastReleased = 0.02;
@@ -41,6 +43,14 @@ constexpr Duration kDebtsStandForEachLane{4};
 Duration Times(Duration duration, double factor) { return FromMillis(Millis(duration) * factor); }
 
 double Limit(bool optional) { return optional ? kOptionalLimit : kWindowLimit; }
+
+// As many of the items as the window could hold if they took `times` their mean, and one at least.
+Duration ItemsAt(double times, Time now, WindowMeter& window, const MeteredLanes::Wish& wish) {
+  const Duration whole = wish.fixed + Times(wish.items, times);
+  const Duration room = window.Longest(now, kWindowLimit, whole);
+  return room == whole ? wish.items
+                       : std::max(Times(room - wish.fixed, 1 / times) - wish.item / 2, wish.item);
+}
 
 }  // namespace
 
@@ -175,14 +185,31 @@ Time MeteredLanes::SettledAt(Time now) const {
 Duration MeteredLanes::RoomForBound(Time now, const State& state, const Wish& wish, Duration run) {
   const Duration most = BoundRoom::Most(allowance_);
   Duration room = wish.optional ? bound_room_.Reserve(now) : Duration::zero();
+  // A fair call spends as much on its items as on itself.
+  const Duration fair_items = std::min(wish.items, wish.fixed);
+  if (wish.worst_times > kOverrun) {
+    const Duration worst = std::min(Times(std::max(fair_items, wish.item), wish.worst_times), most);
+    if (wish.optional) room = std::max(room, worst);
+    if (wish.baselines > Duration::zero()) bound_room_.OnBaselines(now, worst);
+  }
   if (wish.bound_times <= kOverrun)
     return room > Duration::zero() ? std::min(room + wish.fixed + run, most) : room;
   const Duration item = Times(wish.item, wish.bound_times);
   if (wish.optional) return std::min(std::max(room + run, item) + wish.fixed, most);
-  // A fair call spends as much on its items as on itself.
-  const Duration fair = std::min(Times(std::min(wish.items, wish.fixed), wish.bound_times), most);
+  const Duration fair = std::min(Times(fair_items, wish.bound_times), most);
   bound_room_.OnBaselines(now, std::max(fair, item));
   return std::min(std::max(Times(fair, state.whole_pacer.Overdrawn(now)), item) + wish.fixed, most);
+}
+
+Duration MeteredLanes::ItemsAtWorst(Time now, State& state, const Wish& wish) {
+  // Baselines are spread over as many calls as the allowance pays for in their time. A window that is nearly
+  // full shows that they need it themselves.
+  const double unspent = allowance_ - Seconds(state.window.Spent(now)) / Seconds(kWindow);
+  const double spare =
+      Micros(wish.baselines_by - now) * std::clamp(unspent / kNearlyFull, 0.0, allowance_) * count();
+  const double calls = (spare - Micros(wish.baselines)) / Micros(wish.fixed + Duration(1));
+  return std::max(ItemsAt(wish.worst_times, now, state.window, wish),
+                  Times(wish.baselines, 1 / std::max(calls, 1.0)));
 }
 
 MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
@@ -228,6 +255,9 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
     items = std::min(items, std::max(fewest, Times(room, 1 / slowdown) - wish.fixed));
   }
   if (batch_items() > 0) items = std::min(items, headroom_.LongestShared(now));
+  if (wish.worst_times > kOverrun) items = std::min(items, ItemsAtWorst(now, state, wish));
+  if (const double times = slow_spell_.Times(wish.scorer, wish.exact_item); times > 1)
+    items = std::min(items, ItemsAt(times, now, state.window, wish));
   items = std::min(wish.items, items);
   // An interruptible lane stops at its limit, whatever its items take.
   const bool bounded = wish.bound_times > kOverrun && !interruptible();
@@ -250,6 +280,12 @@ std::optional<Duration> MeteredLanes::RoomAfterOverrun(Time now) const {
       spent += std::clamp(now - state.running->start + again, state.running->expected, kWindow);
   }
   return Times(kWindow, kWindowLimit * allowance_ * count()) - spent;
+}
+
+bool MeteredLanes::Overspent(Time now) const {
+  Duration spent{};
+  for (const State& state : states_) spent += state.window.Spent(now);
+  return spent > Times(kWindow, kPromisedLimit * allowance_ * count());
 }
 
 int MeteredLanes::Width(Time now) const {
@@ -307,7 +343,7 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
   Duration took{};
   for (const BatchResult& part : result) took += part.took;
   if (took > Duration::zero()) {
-    state.window.Record(result.front().started, took);
+    state.window.Record(result.front().started, took, result.front().uncharged);
     state.pacer.Record(result.front().started, took);
     state.whole_pacer.Record(result.front().started, took);
     if (batch_items() > 0) state.busy_pacer.Record(state.running->start, now - state.running->start);
@@ -315,7 +351,7 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
     NoteDuty(now, now - state.running->start, took);
     overran_by_ = std::max(took - state.running->limit, Duration::zero());
     if (overran_by_ >= kLeastOverrun) overran_at_ = now;
-    if (!interruptible()) headroom_.OnCallEnd(now, state.running->expected, took);
+    if (!interruptible()) NoteOverrun(now, *state.running, took);
   }
   state.window.SetAllowance(now, allowance_, changed_at_, lapse_);
   spans_.erase(std::ranges::lower_bound(spans_, lane, {}, &Span::lane));
@@ -326,6 +362,20 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
   }
   latest_ = lane;
   return std::exchange(state.running, std::nullopt);
+}
+
+void MeteredLanes::NoteOverrun(Time now, const Running& call, Duration took) {
+  headroom_.OnCallEnd(now, call.expected, took);
+  SlowSpell::Call seen{.scorer = call.scorer, .took = took};
+  for (const Part& part : call.parts) {
+    seen.items += part.batch.whole ? 1 : part.batch.size();
+    seen.expected += part.batch.expected;
+  }
+  // Half of what a full window would have forgiven.
+  seen.overran =
+      2 * (took - call.expected) >
+      Times(seen.expected, kOverrun - 1) + Times(kWindow, (kPromisedLimit - kWindowLimit) * allowance_);
+  slow_spell_.OnCall(seen);
 }
 
 Time MeteredLanes::RepaidAt(const State& state) const {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "tariff/cost/bound_room.h"
+#include "tariff/cost/slow_spell.h"
 #include "tariff/economy/meter.h"
 #include "tariff/host/headroom.h"
 #include "tariff/host/job.h"
@@ -27,6 +28,14 @@ class MeteredLanes {
     bool optional = false;
     // The upper bounds of the items and of the one, over their means.
     double bound_times = 1;
+    // The same of their worst cases. Room is left for those, as far as the `baselines` among the items can
+    // still be done in further calls by `baselines_by`.
+    double worst_times = 1;
+    Duration baselines{};
+    Time baselines_by = kLongAgo;
+    // `item` before it was rounded to microseconds, and whose it is.
+    Compute exact_item{};
+    ScorerKey scorer{};
   };
   // Leave for a call from `start`, with items that are expected to take `items`. Without a lane, `start` is
   // when to ask again: kNever if that depends on a call ending.
@@ -153,6 +162,8 @@ class MeteredLanes {
   // How long until the hard limit lets a baseline of this length start, and run a little over.
   Duration Blocked(Time now, Duration length);
 
+  // Whether the last window holds more than the hard limit.
+  bool Overspent(Time now) const;
   // The first time at which a running call will have taken its limit, or kNever.
   Time first_limit() const { return first_limit_; }
   // When every lane will be so far past its call's limit that the ranker must have hung, or so many that they
@@ -208,6 +219,8 @@ class MeteredLanes {
   // What the lane's window must have room for, if the upper bound of a call of `run` asks for more than its
   // mean.
   Duration RoomForBound(Time now, const State& state, const Wish& wish, Duration run);
+  // The most items that the lane's window could hold in their worst case, unless baselines need more.
+  Duration ItemsAtWorst(Time now, State& state, const Wish& wish);
   // The room that the lanes' windows together have for a call, if one has overrun and this one may too.
   std::optional<Duration> RoomAfterOverrun(Time now) const;
   // The same, only while a lane hangs. Until then it comes back in a moment, and is worth waiting for.
@@ -220,6 +233,7 @@ class MeteredLanes {
   bool RoomBeside(Time now, const Job& holder, Duration held, Duration length) const;
   void Interrupt(Time now, int lane);
   Time OverdueAt(const Running& running) const;
+  void NoteOverrun(Time now, const Running& call, Duration took);
   // Notes that a call held its lane for `held`, and got on for `took` of it.
   void NoteDuty(Time now, Duration held, Duration took);
 
@@ -237,6 +251,7 @@ class MeteredLanes {
   Duration fixed_{};
   Headroom headroom_;
   BoundRoom bound_room_;
+  SlowSpell slow_spell_;
   Time changed_at_;
   Time lapse_ = kLongAgo;
   Time wish_ = kLongAgo;

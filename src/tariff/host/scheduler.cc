@@ -24,6 +24,8 @@ constexpr float kOverrun = 1.5F;
 // Lanes are short of cores if their work takes this many times as long as the allowance would make it.
 constexpr float kShortOfCores = 1.1F;
 constexpr int kOverstated = 2;
+// Headroom is kept for a call to take this many times its estimate.
+constexpr int kCoveredOverrun = 10;
 // After this long without a baseline, the cost of the last ones says nothing of the next.
 constexpr Duration kTypicalLapse = std::chrono::seconds(5);
 
@@ -93,15 +95,20 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     seen.suspect = seen.suspect && costs.Suspect(batch.scorer);
   }
   const bool overran = Millis(now - call.start) > kOverrun * Millis(call.expected) + kSlackMs;
+  const bool worse = overran && NoteWorstCase(now, call, result);
   // Nobody can tell which request failed such a call, so each is tried again alone.
   const bool unclear = result.size() > 1 && std::ranges::all_of(result, [](const BatchResult& part) {
                          return part.failed && !part.lost && part.malformed.empty();
                        });
   const Compute fixed_before = pace.Fixed(call.scorer);
+  const float pace_before = pace.Of(call.scorer);
   const bool news = telling && pace.Observe(now, call.scorer, seen);
   const bool guessed = first && call.parts.front().job->costs().Unproved(call.parts.front().batch.scorer);
   const Compute fixed = news || guessed ? pace.Fixed(call.scorer) : fixed_before;
-  for (size_t index = 0; (news || guessed) && index < jobs_.size(); ++index)
+  // Those that wait would else be metered by a pace that is known to be wrong.
+  const bool jumped = !lanes_.interruptible() && pace.Of(call.scorer) > pace_before * kOverrun;
+  const bool outdated = news || guessed || worse || jumped;
+  for (size_t index = 0; outdated && index < jobs_.size(); ++index)
     jobs_.all()[index]->Reprice(PaceOf(*jobs_.all()[index]));
   for (size_t index = 0; index < call.parts.size(); ++index) {
     const auto& [job, batch, optional] = call.parts[index];
@@ -137,6 +144,21 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
   // A job that has failed must not be refused for another reason.
   if (std::ranges::any_of(result, &BatchResult::failed)) Retire(now);
   if (news || (!front.optional && !front.job->has_baseline() && slow)) HandBackLateBaselines(now);
+}
+
+bool Scheduler::NoteWorstCase(Time now, const MeteredLanes::Running& call, const CallResult& result) {
+  if (lanes_.interruptible() || std::ranges::any_of(result, &BatchResult::failed)) return false;
+  Duration took{};
+  int items = 0;
+  for (const BatchResult& part : result) {
+    took += part.took;
+    items += part.scored;
+  }
+  const Duration slack = FromSeconds((kWindowLimit - 1) * lanes_.allowance() * Seconds(kWindow));
+  if (took <= std::max(call.expected * kCoveredOverrun, slack) || items == 0) return false;
+  WorstCase& worst = paces_.Of(call.scorer).worst_case(call.scorer);
+  worst.OnOverrun(now, {Millis(took) / static_cast<float>(items)}, lanes_.Overspent(now));
+  return worst.At(now) > Compute{};
 }
 
 void Scheduler::Settle(Time now, Job& job) {

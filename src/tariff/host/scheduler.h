@@ -133,6 +133,9 @@ class Scheduler {
   void ChargeProbes(Time now, Job& job);
 
   void Account(Time now, const MeteredLanes::Running& call, const CallResult& result);
+  // If the call has taken the host past its hard limit, later ones allow for the same. Returns whether they
+  // do.
+  bool NoteWorstCase(Time now, const MeteredLanes::Running& call, const CallResult& result);
   // Notes what a job that has left has spent, and how much of that in vain.
   void Settle(Time now, Job& job);
   void OnRankerError(Time now, const absl::Status& error);

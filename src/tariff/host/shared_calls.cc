@@ -58,9 +58,14 @@ struct Queue {
   Time end_by = kNever;
   // The most that any item's upper bound is over its mean.
   float bound_times = 1;
+  // Of all of it, however many calls that takes: the mean, and the worst case.
+  Compute mean;
+  Compute worst;
 
   void Add(const Job::Ready& ready, int count, Time by) {
     cost += ready.item_cost * static_cast<float>(count);
+    mean += ready.item_cost * static_cast<float>(count);
+    worst += ready.item_worst * static_cast<float>(count);
     items += count;
     ++requests;
     end_by = std::min(end_by, by);
@@ -297,8 +302,18 @@ const Job* Planner::Pressed() const {
 Time Planner::TryRun(std::span<const Waiting> jobs, const Queue& queue, bool with_optional,
                      const Job* pressed) {
   const Duration items = FromMillis(queue.cost.amount) + Duration(queue.items);
-  const MeteredLanes::Permit permit = lanes_.Ask(
-      now_, {FromMillis(queue.fixed.amount), items, items / queue.items, with_optional, queue.bound_times});
+  MeteredLanes::Wish wish{
+      FromMillis(queue.fixed.amount), items, items / queue.items, with_optional, queue.bound_times,
+      queue.worst / queue.mean};
+  wish.exact_item = queue.mean / static_cast<float>(queue.items);
+  wish.scorer = queue.scorer;
+  for (const Waiting& waiting : jobs) {
+    if (waiting.job->has_baseline()) break;
+    if (waiting.ready().scorer != queue.scorer) continue;
+    if (wish.baselines == Duration::zero()) wish.baselines_by = BaselineMaySpreadUntil(*waiting.job);
+    wish.baselines += FromMillis(waiting.ready().cost().amount) + Duration(1);
+  }
+  const MeteredLanes::Permit permit = lanes_.Ask(now_, wish);
   if (!permit) return permit.start;
   Filling filling(work_, queue, permit, stretch_);
   Waitings optional;

@@ -114,8 +114,8 @@ bool Sublease::Adopt(Time now, const Snapshot& snapshot) {
   // Lanes beyond the policy's bring no budget with them.
   const double stated_lanes = region && hardware ? snapshot.policy().classes(*hardware).lanes() : 0;
   highest_allowance_ = snapshot.policy().host_budget() * std::min(stated_lanes / lanes().count(), 1.0);
-  // Baselines may overdraw a sublease outside overload, while budget is stranded elsewhere.
-  lanes().KeepDebts(capped());
+  // Baselines may overdraw any host outside overload, while budget is stranded under any region's cap.
+  lanes().KeepDebts(capped() || !snapshot.state().caps().empty());
   if (!Warm(now)) {
     // A predecessor may have run ahead of the host budget as far as a window allows, or of a sublease.
     const Duration lead = std::max(FromSeconds(Seconds(kWindow) * (1 - kWindowLimit * highest_allowance_)),

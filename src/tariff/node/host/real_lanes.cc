@@ -58,6 +58,7 @@ void RealLanes::Finished(int lane, const CallOutcome& outcome) {
     if (!slice.status.ok()) Blame(slice.status, result.back());
     start = end;
   }
+  result.front().uncharged = std::max(outcome.ended - start, Duration::zero());
   done_(lane, result);
 }
 

@@ -21,6 +21,7 @@ struct CallOutcome {
   // For the first so many slices, how many items came back.
   absl::InlinedVector<int, 1> returned;
   Time started;
+  Time ended;
   Duration took{};
 };
 

@@ -182,7 +182,8 @@ class RemoteLanes::Lane {
     if (refused && !std::exchange(resent_, true)) return Send();
     CallOutcome outcome = *std::exchange(outcome_, std::nullopt);
     // The ranker works on while the host stands still, so that time counts too.
-    outcome.took = std::min(now, deadline_) - outcome.started;
+    outcome.ended = std::min(now, deadline_);
+    outcome.took = outcome.ended - outcome.started;
     // A sidecar outlives its worker, and tells of that one's death.
     const bool gave_out = absl::IsUnavailable(status) && was_available_ && channel_.Usable();
     outcome.lost = !status.ok() && !refused &&

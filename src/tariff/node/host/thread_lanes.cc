@@ -124,6 +124,7 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
       outcome.Fail(absl::InternalError("ScoreTogether must leave its slices' items and order as they are"));
     }
     outcome.took = watch.Read(call.limit);
+    outcome.ended = Now();
     for (const Slice& slice : outcome.slices) {
       const Duration waited = std::max(std::min(slice.waited, outcome.took - Duration(1)), Duration::zero());
       outcome.started += waited;

@@ -131,6 +131,13 @@ groups:
         annotations:
           summary: "No coordinator reaches the store."
           runbook: docs/runbook.md#tariffstoreunreachable
+      - alert: TariffStoreBehind
+        expr: max(tariff_store_behind) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The store has lost versions, and takes no change until it is restored."
+          runbook: docs/runbook.md#tariffstorebehind
       - alert: TariffNoPlanner
         expr: max(tariff_planner_elected) == 0 or absent(tariff_planner_elected)
         for: 2m

@@ -43,6 +43,7 @@ tests:
     input_series:
       - {series: tariff_planner_elected, values: 0x90}
       - {series: tariff_fleet_reaches_store, values: 0x90}
+      - {series: tariff_store_behind, values: 1x90}
       - {series: 'tariff_store_member_up{member="m"}', values: 0x90}
       - {series: tariff_fleet_laggards, values: 1x90}
       - {series: tariff_fleet_change_version, values: 7x90}
@@ -78,6 +79,7 @@ tests:
           - {labels: '{alertname="TariffHostsMissing", region="east"}', value: 1}
           - {labels: '{alertname="TariffChangeNotInForce", region="east"}', value: 1}
           - {labels: '{alertname="TariffStoreUnreachable"}', value: 1}
+          - {labels: '{alertname="TariffStoreBehind"}', value: 1}
           - {labels: '{alertname="TariffNoPlanner"}', value: 1}
           - {labels: '{alertname="TariffStoreMemberDown"}', value: 1}
           - {labels: '{alertname="TariffLaggards"}', value: 1}

@@ -233,13 +233,28 @@ void AddRollback(CLI::App& policy, const FlagsPtr& flags) {
            });
 }
 
+void AddRestore(CLI::App& policy, const FlagsPtr& flags) {
+  CLI::App& command = *policy.add_subcommand(
+      "restore", "Store a coordinator's copy of a version, after the store has lost versions");
+  AddVersion(command, "version", *flags, "As `tariff status` names it. Changes that it lacks are given up")
+      ->required();
+  Printer print = AddJsonFlag(command);
+  OnRun(command, [flags, print = std::move(print), connect = AddFleetFlags(command)] {
+    const absl::StatusOr<Operator> fleet = connect();
+    if (!fleet.ok()) return fleet.status();
+    const absl::StatusOr<wire::ChangeResult> result = fleet->Restore(Version{flags->version.value_or(0)});
+    if (result.ok()) print(*result, absl::StrCat("Stored as version ", result->version(), ".\n"));
+    return result.status();
+  });
+}
+
 }  // namespace
 
 void AddPolicy(CLI::App& app) {
   CLI::App& policy =
       *app.add_subcommand("policy", "Check, compare, apply and roll back policies")->require_subcommand(1);
   const auto flags = std::make_shared<Flags>();
-  for (const auto add : {AddValidate, AddShow, AddDiff, AddApply, AddHistory, AddRollback})
+  for (const auto add : {AddValidate, AddShow, AddDiff, AddApply, AddHistory, AddRollback, AddRestore})
     add(policy, flags);
 }
 

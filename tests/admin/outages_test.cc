@@ -4,6 +4,7 @@
 
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/policy/snapshot.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {

@@ -109,6 +109,7 @@ class StatusTest : public testing::Test {
     FleetView view;
     view.reaches_store = true;
     view.change_age = change_age_;
+    view.listened = 1min;
     for (const auto& [key, report] : cells_) {
       view.matchers.push_back({&report, ages_[&report]});
       for (const wire::HostReport& host : report.hosts()) view.hosts.push_back({&host, &report});
@@ -534,7 +535,7 @@ TEST_F(HealthTest, EverySumThatLeavesSilentNodesOutSaysSo) {
   count.set_region("east");
   count.set_gateways(2);
   const std::string silent = state_.policy().cells(0).name();
-  std::erase_if(cells_, [&](const auto& seat) { return seat.first.first == silent; });
+  for (const int seat : {0, 1}) ages_[&cells_[{silent, seat}]] = 10s;
   EastProduct(0).add_answers(50);
   const std::string text = FormatStatus(Make());
   for (const char* words : {"(silent gateways are left out)", ", at the gateways that report", " 100+? ",

@@ -33,10 +33,13 @@ class NodesAheadOfTheStore : public SmallFleet {
     const Version lost = store().newest()->version();
     const double held = Metric(Kind::kHost, "tariff_version");
     store().Rewind(old_disk);
+    CutRoutersFromCoordinators();
     Restart(nodes);
     RunFor(4s);
     for (int step = 0; step < 100 && store().newest()->version() <= lost; ++step) SetBudget(0.95);
     EXPECT_GT(store().newest()->version(), lost);
+    Heal();
+    RunFor(2s);
     return held;
   }
   void ExpectNamedUntilARestore(double held, const std::string& name) {
@@ -58,7 +61,7 @@ class NodesAheadOfTheStore : public SmallFleet {
 TEST_F(NodesAheadOfTheStore, RoutersKeepALostCutAndStayNamedThoughTheCoordinatorsRestartAgain) {
   const double held = LoseACutAndCountPastIt({Kind::kCoordinator});
   RestartInTurn(Kind::kCoordinator);
-  ExpectNamedUntilARestore(held, "matcher/0");
+  ExpectNamedUntilARestore(held, "matcher-0");
 }
 
 TEST_F(NodesAheadOfTheStore, HostsKeepALostCutAndStayNamedThoughEverythingElseRestartsAgain) {
@@ -119,8 +122,8 @@ TEST_P(NodesAheadByPlansAlone, TakeChangesOnceTheStoreHasCountedPast) {
 
 using KnownBugOfLostVersions = NodesAheadOfTheStore;
 
-// They take the lost version from the gateways, and no coordinator then gives them a read.
-TEST_F(KnownBugOfLostVersions, MatchersThatRestartUnderADividedBudgetServeNothingUntilARestore) {
+// They take the lost version from the gateways, and so do the coordinators.
+TEST_F(NodesAheadOfTheStore, MatchersThatRestartUnderADividedBudgetServeWithoutARestore) {
   const size_t old_disk = store().versions().size();
   for (int step = 0; step < 5; ++step) SetBudget(0.4 - step * 0.001);
   RunFor(2s);
@@ -136,7 +139,7 @@ TEST_F(KnownBugOfLostVersions, MatchersThatRestartUnderADividedBudgetServeNothin
     return Metric(Kind::kGateway, "tariff_gateway_answers_total") - before;
   };
   const double meanwhile = answers();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(meanwhile, 300), "meanwhile");
+  EXPECT_GT(meanwhile, 300);
   RestoreWhatItHas();
   EXPECT_GT(answers(), 300);
 }
@@ -197,9 +200,7 @@ TEST_P(HostsAheadOfTheStore, AreNamedAndNoChangeIsInForceUntilTheyHaveIt) {
   const uint64_t version = SetBudget(0.96);
   RunFor(2s);
   EXPECT_EQ(DescribeLacking(StatusAt(coordinators_[0]), Version{version}), "");
-  EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), GetParam() == kNone                    ? 0
-                                                        : GetParam() == kHalfOfTheCoordinators ? 2
-                                                                                               : 3);
+  EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), GetParam() == kNone ? 0 : 2);
 }
 
 }  // namespace

@@ -41,9 +41,9 @@ class Lineage : public testing::Test {
     *request.mutable_apply()->mutable_policy() = base->policy();
     return Make(base, run, request);
   }
-  SnapshotPtr Refill(const SnapshotPtr& kept, const std::vector<SnapshotPtr>& lost = {}) {
+  SnapshotPtr Refill(const SnapshotPtr& kept) {
     wire::State state = RestoredState(kept->state(), Version{leap_ += 1 << 20});
-    EnterRefill(*kept, lost, random_.Next(), state);
+    EnterRefill(kept->state(), state);
     EnterInHistory(state, "coordinator", "refilled");
     return Snapshot::Make(state).value();
   }
@@ -91,7 +91,7 @@ TEST_F(Lineage, AWriteThatLostARaceStartsNoRun) {
   EXPECT_EQ(Change(Change(base, &other), &run_)->state().lineage().runs_size(), 2);
 }
 
-TEST_F(Lineage, AChangeInAForgottenRunCountsAsLostUntilThatIsTold) {
+TEST_F(Lineage, AChangeInAForgottenRunCountsAsLostUntilARestore) {
   const SnapshotPtr held = Change(first_, &run_);
   SnapshotPtr next = held;
   for (int restarts = 0; restarts < kRememberedRuns; ++restarts) {
@@ -100,50 +100,49 @@ TEST_F(Lineage, AChangeInAForgottenRunCountsAsLostUntilThatIsTold) {
     next = Change(next, &run_);
   }
   EXPECT_FALSE(AccountsFor(*next, *held));
-  EXPECT_TRUE(HasLaterChange(*next, *held, true));
-  EXPECT_FALSE(HasLaterChange(*held, *next, true));
-  EXPECT_TRUE(AccountsFor(*Refill(next, {held}), *held));
+  EXPECT_FALSE(Supersedes(*held, *next));
+  EXPECT_TRUE(Supersedes(*Restore(next), *held));
 }
 
-TEST_F(Lineage, ALossIsToldOnceWhicheverReleaseMadeTheChanges) {
+TEST_F(Lineage, OnlyARestoreJoinsTwoHistoriesWhicheverReleaseMadeTheChanges) {
   for (ChangeRun* run : {&run_, static_cast<ChangeRun*>(nullptr)}) {
     const SnapshotPtr lost = Change(first_, run);
     const SnapshotPtr kept = Change(first_, run);
-    EXPECT_FALSE(AccountsFor(*kept, *lost));
-    const SnapshotPtr refill = Refill(kept, {lost});
+    EXPECT_FALSE(Supersedes(*Refill(kept), *lost));
+    const SnapshotPtr restored = Restore(kept);
     for (const SnapshotPtr& held : {lost, kept}) {
-      EXPECT_TRUE(AccountsFor(*refill, *held));
-      EXPECT_FALSE(HasLaterChange(*held, *refill, true));
+      EXPECT_TRUE(Supersedes(*restored, *held));
+      EXPECT_FALSE(Supersedes(*held, *restored));
     }
   }
 }
 
-TEST_F(Lineage, TheStoresOwnChangeIsLaterWhateverTheClocksSay) {
+TEST_F(Lineage, NoChangeIsGivenUpWhateverTheClocksSay) {
   const SnapshotPtr lost = Change(first_, &run_);
   unix_ms_ = 1;
-  EXPECT_TRUE(HasLaterChange(*Change(first_, &run_), *lost, true));
+  EXPECT_FALSE(Supersedes(*lost, *Change(first_, &run_)));
 }
 
 TEST_F(Lineage, ARestoreGivesUpEarlierChangesButNotOneThatAnOldDiskTakesAfterIt) {
   const SnapshotPtr given_up = Change(first_, &run_);
   const SnapshotPtr restored = Refill(Change(Restore(first_), &run_));
   EXPECT_TRUE(AccountsFor(*restored, *given_up));
-  EXPECT_FALSE(HasLaterChange(*given_up, *restored, true));
-  EXPECT_TRUE(HasLaterChange(*Change(given_up, &run_), *restored, true));
+  EXPECT_TRUE(Supersedes(*restored, *given_up));
+  EXPECT_FALSE(Supersedes(*restored, *Change(given_up, &run_)));
 }
 
 TEST_F(Lineage, AnApplyThatMakesNoDifferenceDoesNotHideAChangeFromALateRefill) {
   const SnapshotPtr lost = Refill(first_);
   const SnapshotPtr idle = ApplyIdly(first_, nullptr);
-  EXPECT_FALSE(HasLaterChange(*idle, *lost, true));
+  EXPECT_TRUE(Supersedes(*lost, *idle));
   for (ChangeRun* run : {&run_, static_cast<ChangeRun*>(nullptr)})
-    EXPECT_TRUE(HasLaterChange(*ApplyIdly(Change(idle, run), run), *lost, true));
+    EXPECT_FALSE(Supersedes(*lost, *ApplyIdly(Change(idle, run), run)));
 }
 
 TEST_F(Lineage, AnApplyThatMakesNoDifferenceCostsNoLostChangeItsPlace) {
   const SnapshotPtr lost = Change(first_, &run_);
   const SnapshotPtr idle = ApplyIdly(first_, &run_);
-  EXPECT_FALSE(HasLaterChange(*idle, *lost, true));
+  EXPECT_TRUE(Supersedes(*lost, *idle));
   EXPECT_TRUE(AccountsFor(*lost, *idle));
 }
 
@@ -156,16 +155,16 @@ TEST_F(Lineage, ARestoreStandsAfterAChangeByTheEarlierRelease) {
   state.mutable_change()->clear_unix_ms();
   const SnapshotPtr next = Snapshot::Make(state).value();
   EXPECT_TRUE(AccountsFor(*next, *given_up));
-  EXPECT_FALSE(HasLaterChange(*given_up, *next, true));
+  EXPECT_TRUE(Supersedes(*next, *given_up));
 }
 
-TEST_F(Lineage, ARefillThatHasForgottenTheReceiptsStillTellsALaterChangeByItsTime) {
+TEST_F(Lineage, ARefillThatHasForgottenTheReceiptsStillGivesUpNoLaterChange) {
   SnapshotPtr lost = first_;
   for (int changes = 0; changes < 2 * kRememberedChanges; ++changes) lost = Change(lost, nullptr);
   lost = Refill(lost);
   for (const int64_t unix_ms : {4000, 6000}) {
     unix_ms_ = unix_ms;
-    EXPECT_EQ(HasLaterChange(*Change(first_, nullptr), *lost, true), unix_ms > 5000);
+    EXPECT_EQ(Supersedes(*lost, *Change(first_, nullptr)), unix_ms < 5000);
   }
 }
 

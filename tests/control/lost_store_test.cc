@@ -1,5 +1,4 @@
 // A store that comes back empty or old, beside a running fleet.
-#include <gtest/gtest-spi.h>
 
 #include "control/small_fleet.h"
 #include "tariff/mesh/mesh_role.h"
@@ -78,6 +77,24 @@ class ForkedStore : public SmallFleet {
     EXPECT_GT(store().newest()->version(), lost_);
     return store().newest()->policy().fleet_budget();
   }
+  // The holder returns. Nothing is stored until an operator keeps that node's history.
+  double BudgetAfterKeeping(NodeId holder) {
+    engine().Resume(late_);
+    RunFor(3s);
+    const size_t stored = store().versions().size();
+    RunFor(5s);
+    EXPECT_EQ(store().versions().size(), stored);
+    EXPECT_GT(Metric(Kind::kCoordinator, "tariff_store_behind"), 0);
+    EXPECT_THAT(FormatStatus(StatusAt(coordinators_[0])),
+                testing::AllOf(HasSubstr("tariff policy restore"),
+                               HasSubstr("version " + std::to_string(Number(Held(late_)->version())))));
+    EXPECT_TRUE(RestoreCopy(Held(holder)->version(), static_cast<int64_t>(++changes_)).has_changed());
+    RunFor(3s);
+    EXPECT_EQ(Metric(Kind::kCoordinator, "tariff_store_behind"), 0);
+    EXPECT_EQ(BudgetAt(late_), BudgetAt(coordinators_[0]));
+    return store().newest()->policy().fleet_budget();
+  }
+  double BudgetAfterKeepingTheStores() { return BudgetAfterKeeping(coordinators_[0]); }
   SnapshotPtr Held(NodeId node) { return dynamic_cast<const MeshRole&>(*run_.fleet().role(node)).snapshot(); }
   double BudgetAt(NodeId node) { return Held(node)->policy().fleet_budget(); }
 
@@ -95,8 +112,65 @@ TEST_P(ForkedStoreThatLost, KeepsAChangeThatItHasAcknowledgedSince) {
   const uint64_t cut = Change(0.3);
   ASSERT_GT(cut, 0);
   ASSERT_LT(store().newest()->version(), lost_);
-  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_EQ(BudgetAfterKeepingTheStores(), 0.3);
   EXPECT_THAT(store().newest()->state().change().summary(), HasSubstr("are lost"));
+}
+
+TEST_P(ForkedStoreThatLost, TakesBackTheLostChangesIfTheOperatorKeepsThose) {
+  Fork(GetParam());
+  ASSERT_GT(Change(0.3), 0);
+  EXPECT_EQ(BudgetAfterKeeping(late_), 0.8);
+  for (const NodeId matcher : All(Kind::kMatcher)) EXPECT_EQ(BudgetAt(matcher), 0.8);
+}
+
+TEST_F(ForkedStore, TakesNoChangeAndGoesOnLeasingUntilTheOperatorHasChosen) {
+  Fork(30);
+  Restart(All(Kind::kHost));
+  ASSERT_GT(Change(0.7), 0);
+  engine().Resume(late_);
+  RunFor(15s);
+  const Version stored = store().newest()->version();
+  wire::AdminRequest request;
+  request.mutable_change()->mutable_budget()->set_share(0.6);
+  run_.Ask(request, [](Time, const wire::AdminResponse&) {});
+  RunFor(5s);
+  EXPECT_EQ(store().newest()->version(), stored);
+  EXPECT_NEAR(Metric(Kind::kHost, "tariff_host_allowance") / 6, 0.7, 0.01);
+}
+
+// The three that answer are a majority, but two of them had the cut and have forgotten it.
+TEST_F(LostStore, IsNotRefilledOnTheWordOfCoordinatorsThatHaveRestarted) {
+  const NodeId lagging = coordinators_[0];
+  const NodeId holder = coordinators_[3];
+  Cut([&](NodeId a, NodeId) { return a == lagging; });
+  RunFor(3s);
+  ASSERT_NE(SetBudget(0.5), 0);
+  RunFor(1s);
+  for (const Kind kind : {Kind::kMatcher, Kind::kGateway}) {
+    for (const NodeId router : All(kind)) engine().Kill(router);
+  }
+  store().Rewind(0);
+  Restart({coordinators_[1], coordinators_[2]});
+  Cut([&](NodeId a, NodeId) { return a == holder; });
+  RunFor(10s);
+  EXPECT_EQ(store().newest(), nullptr);
+  EXPECT_THAT(FormatStatus(StatusAt(lagging)), HasSubstr("tariff policy restore"));
+  Heal();
+  RunFor(4s);
+  ASSERT_NE(store().newest(), nullptr);
+  EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.5);
+}
+
+TEST_F(LostStore, IsRestoredByOneCommandIfThoseWhoCouldVouchAreGoneForGood) {
+  const Version cut{SetBudget(0.5)};
+  engine().Kill(coordinators_[3]);
+  store().Rewind(0);
+  Restart({coordinators_[1], coordinators_[2]});
+  RunFor(5s);
+  ASSERT_EQ(store().newest(), nullptr);
+  ASSERT_TRUE(RestoreCopy(cut).has_changed());
+  EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.5);
+  EXPECT_NE(SetBudget(0.6), 0);
 }
 
 TEST_P(ForkedStoreThatLost, IsRefilledIfItHasAcknowledgedNone) {
@@ -112,7 +186,7 @@ TEST_P(ForkedStoreThatLost, KeepsItsChangeInForceWhenARouterReturnsWithAHigherNu
   engine().Resume(paused_[0]);
   RunFor(3s);
   for (const NodeId matcher : All(Kind::kMatcher)) EXPECT_EQ(BudgetAt(matcher), 0.3);
-  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_EQ(BudgetAfterKeepingTheStores(), 0.3);
   EXPECT_EQ(BudgetAt(paused_[0]), 0.3);
 }
 
@@ -166,7 +240,7 @@ TEST_F(OvertakingStore, KeepsItsOwnChangeAndTellsOfTheLoss) {
   Fork(30);
   CountPast();
   Change(0.3);
-  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_EQ(BudgetAfterKeepingTheStores(), 0.3);
   EXPECT_THAT(Summary(), HasSubstr("are lost"));
   ExpectAllInStep();
 }
@@ -179,7 +253,7 @@ TEST_F(OvertakingStore, IsRefilledThoughTheHolderCannotReachIt) {
   ExpectAllInStep();
 }
 
-TEST_F(OvertakingStore, TakesALostChangeFromNoRouterUntilARefillTellsOfTheLoss) {
+TEST_F(OvertakingStore, TakesALostChangeFromNoRouterUntilARestoreTellsOfTheLoss) {
   paused_ = {All(Kind::kGateway).back()};
   Fork(30);
   CountPast();
@@ -190,7 +264,7 @@ TEST_F(OvertakingStore, TakesALostChangeFromNoRouterUntilARefillTellsOfTheLoss) 
   Change(0.3);
   RunFor(1s);
   EXPECT_EQ(BudgetAt(paused_[0]), 0.8);
-  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_EQ(BudgetAfterKeepingTheStores(), 0.3);
   EXPECT_THAT(Summary(), HasSubstr("are lost"));
   EXPECT_EQ(BudgetAt(paused_[0]), 0.3);
 }
@@ -209,7 +283,7 @@ TEST_F(OvertakingStore, TellsOfTheLossIfItWasChangedAfterSuchARefill) {
   store().Rewind(0);
   RunFor(5s);
   Change(0.3);
-  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_EQ(BudgetAfterKeepingTheStores(), 0.3);
   EXPECT_THAT(Summary(), HasSubstr("are lost"));
 }
 
@@ -240,7 +314,7 @@ TEST_F(OvertakingStore, KeepsItsOwnEarlierChangeThoughTheHolderCannotReachIt) {
   Fork(30);
   Change(0.3);
   CutTheHolderFromIt();
-  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_EQ(BudgetAfterKeepingTheStores(), 0.3);
   EXPECT_THAT(Summary(), HasSubstr("are lost"));
 }
 
@@ -259,7 +333,7 @@ TEST_F(OvertakingStore, TellsOfTheLossAfterMoreChangesThanItHasReceiptsFor) {
   Fork(30);
   CountPast();
   for (int step = 1; step <= 70; ++step) Change(0.37 - step * 0.001);
-  EXPECT_DOUBLE_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_DOUBLE_EQ(BudgetAfterKeepingTheStores(), 0.3);
   EXPECT_THAT(Summary(), HasSubstr("are lost"));
 }
 
@@ -274,7 +348,7 @@ TEST_F(OvertakingStore, TellsOfTheLossIfItWasChangedAndThenRefilled) {
   Fork(30);
   Change(0.3);
   EmptyIt();
-  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_EQ(BudgetAfterKeepingTheStores(), 0.3);
   EXPECT_THAT(Summary(), HasSubstr("are lost"));
 }
 
@@ -286,8 +360,7 @@ TEST_F(OvertakingStore, KeepsItsLaterChangeIfItIsEmptiedAsTheHolderOfAHigherNumb
   RunFor(4s);
   store().Rewind(0);
   Heal();
-  RunFor(10s);
-  EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.3);
+  EXPECT_EQ(BudgetAfterKeepingTheStores(), 0.3);
   EXPECT_THAT(Summary(), HasSubstr("are lost"));
 }
 
@@ -297,7 +370,7 @@ TEST_F(OvertakingStore, TakesChangesOnTheWordOfAHolderThatCannotReachIt) {
   Change(0.3);
   CutTheHolderFromIt();
   for (const int index : {1, 2}) engine().Kill(coordinators_[index]);
-  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_EQ(BudgetAfterKeepingTheStores(), 0.3);
   EXPECT_THAT(Summary(), HasSubstr("are lost"));
   EXPECT_NE(Change(0.2), 0);
 }
@@ -349,6 +422,12 @@ TEST_P(StoreInTurmoil, SettlesOnAVersionThatAccountsForAllThatCoordinatorsHold) 
   for (const NodeId node : away_) engine().Resume(node);
   Heal();
   RunFor(15s);
+  if (StatusAt(coordinators_[0]).store_behind()) {
+    EXPECT_THAT(StatusAt(coordinators_[0]).store_awaits(), HasSubstr("the other history"));
+    ASSERT_TRUE(RestoreCopy(Held(coordinators_[0])->version(), static_cast<int64_t>(changes_ += 1'000'000))
+                    .has_changed());
+    RunFor(5s);
+  }
   ASSERT_NE(store().newest(), nullptr);
   const uint64_t last_break = store().newest()->plan().restored_version();
   for (const SnapshotPtr& version : held) EXPECT_TRUE(AccountsFor(*store().newest(), *version));
@@ -398,8 +477,9 @@ TEST_F(TwinVersion, OfARouterIsNamed) {
               testing::ContainsRegex("gateway/0 is at version [0-9]+ that the store has lost"));
 }
 
-TEST_F(TwinVersion, OfACoordinatorIsReplacedAndNothingIsBuiltOnIt) {
+TEST_F(TwinVersion, OfACoordinatorWaitsForTheOperatorAndNothingIsBuiltOnIt) {
   CountUpWithout({late_});
+  EXPECT_LT(BudgetAfterKeepingTheStores(), 0.4);
   for (const NodeId node : coordinators_) EXPECT_LT(BudgetAt(node), 0.4);
   EXPECT_LT(store().newest()->policy().fleet_budget(), 0.4);
 }
@@ -411,20 +491,23 @@ TEST_F(LostStore, NamesAndKeepsRefusingRoutersWhoseVersionsNumberIsUsedAgain) {
   RunFor(1s);
   const double held = Metric(Kind::kMatcher, "tariff_version") / 4;
   store().Rewind(old_disk);
+  CutRoutersFromCoordinators();
   Restart(coordinators_);
   RunFor(4s);
+  ASSERT_NE(SetBudget(0.94), 0);
+  Heal();
+  RunFor(2s);
   for (uint64_t version = 0; static_cast<double>(version) < held + 2;) {
     version = SetBudget(0.95);
     ASSERT_NE(version, 0);
     RunFor(1500ms);
     ASSERT_THAT(DescribeLacking(StatusAt(coordinators_[0]), Version{version}),
-                testing::ContainsRegex("matcher/0 is at version [0-9]+ that the store has lost"));
+                testing::ContainsRegex("matcher-0 is at version [0-9]+ that the store has lost"));
   }
   EXPECT_EQ(Metric(Kind::kMatcher, "tariff_version") / 4, held);
 
-  wire::State restored = store().newest()->state();
-  restored.set_version(uint64_t{1} << 50);
-  store().Restore(Snapshot::Make(restored).value());
+  ASSERT_TRUE(RestoreCopy(Version{static_cast<uint64_t>(held)}).has_changed());
+  EXPECT_DOUBLE_EQ(store().newest()->policy().fleet_budget(), 0.979) << "the routers' copy";
   const uint64_t version = SetBudget(0.96);
   RunFor(3s);
   EXPECT_EQ(DescribeLacking(StatusAt(coordinators_[0]), Version{version}), "");

@@ -40,6 +40,12 @@ class SmallFleet : public testing::Test {
   void Cut(const std::function<bool(NodeId, NodeId)>& apart) {
     engine().paths().SetLoss([apart](NodeId a, NodeId b) { return apart(a, b) || apart(b, a) ? 1 : 0; });
   }
+  // So that none can hand a lost version back.
+  void CutRoutersFromCoordinators() {
+    Cut([this](NodeId a, NodeId b) {
+      return Is(a, Kind::kCoordinator) && (Is(b, Kind::kMatcher) || Is(b, Kind::kGateway));
+    });
+  }
   void Heal() {
     Cut([](NodeId, NodeId) { return false; });
   }
@@ -59,6 +65,13 @@ class SmallFleet : public testing::Test {
     wire::AdminRequest request;
     request.mutable_change()->mutable_budget()->set_share(share);
     return Ask(request).changed().version();
+  }
+  // As `tariff policy restore` does.
+  wire::AdminResponse RestoreCopy(Version version, int64_t unix_ms = 1) {
+    wire::AdminRequest request;
+    request.mutable_restore()->set_version(Number(version));
+    request.mutable_restore()->set_unix_ms(unix_ms);
+    return Ask(request);
   }
   wire::FleetStatus StatusAt(NodeId node) {
     wire::FleetStatus status;

@@ -12,6 +12,8 @@ namespace {
 constexpr LinkId kLink{1};
 constexpr uint64_t kFleet = 7;
 constexpr uint64_t kOtherFleet = 8;
+// For so long after its start, it waits for routers to show a lost change.
+constexpr Duration kWarmUp = FromMillis(1500);
 
 // One coordinator, whose network and store do only what the test says.
 class LoneCoordinator : public testing::Test, public Network, public Store {
@@ -154,6 +156,7 @@ TEST_F(LoneCoordinator, KeepsAskingWhileReadsHang) {
 TEST_F(LoneCoordinator, AcknowledgesAChangeOnlyOnceItIsStored) {
   coordinator_->Start(now_);
   FinishRead(At(4));
+  now_ += kWarmUp;
   AskForCut(Credential::Kind::kOperator);
   ASSERT_EQ(writes_.size(), 1);
   EXPECT_EQ(writes_[0].expected, Version{4});
@@ -166,6 +169,7 @@ TEST_F(LoneCoordinator, AcknowledgesAChangeOnlyOnceItIsStored) {
 TEST_F(LoneCoordinator, WritesAChangeAgainAsSoonAsAPlanHasBeatenIt) {
   coordinator_->Start(now_);
   FinishRead(At(4));
+  now_ += kWarmUp;
   AskForCut(Credential::Kind::kOperator);
   watcher_(now_, At(5));
   ASSERT_EQ(writes_.size(), 2);
@@ -207,6 +211,10 @@ TEST_F(LoneCoordinator, RefillsOverAFirstPolicyThatARestartedColleagueWroteAlone
   planned.mutable_plan()->set_planner("only");
   FinishRead(Snapshot::Make(planned).value());
   RunWith(At(1, kOtherFleet), FromSeconds(1));
+  std::exchange(writes_, {})
+      .at(0)
+      .done(now_, absl::FailedPreconditionError("its claim of office found version 1"));
+  RunWith(At(1, kOtherFleet), FromSeconds(1));
   ASSERT_FALSE(writes_.empty());
   EXPECT_EQ(writes_[0].expected, Version{1});
   EXPECT_EQ(writes_[0].next->state().fleet(), kFleet);
@@ -229,6 +237,9 @@ TEST_F(LoneCoordinator, HearsNoRouterThatIsAheadOfTheStore) {
   ConnectMatcher(40, kFleet);
   wire::Message message;
   message.mutable_cell_report();
+  coordinator_->OnMessage(now_, kLink, wire::Message(message));
+  EXPECT_TRUE(sent_.at(0).has_read_request()) << "it asks for that version";
+  now_ += kDeadAfter;
   coordinator_->OnMessage(now_, kLink, std::move(message));
   EXPECT_EQ(closed_, std::vector{kLink});
 }
@@ -290,6 +301,9 @@ TEST_F(LoneCoordinator, KeepsItsIdentityWhenABackupWithoutOneIsRestored) {
 }
 
 TEST_F(LoneCoordinator, GivesItsColleaguesIdentityToARestoredBackupOfTheirCells) {
+  const std::string rate = "rate = 1";
+  const lab::Scenario scenario = lab::ParseScenario(FourRegions({rate, rate, rate, rate})).value();
+  lab::ListCells(scenario, lab::Layout(scenario), policy_);
   coordinator_->Start(now_);
   ConnectColleague(At(40));
   AwaitServing();

@@ -41,17 +41,6 @@ TEST(Relays, RestartedNodesCatchUpThroughThemWithoutTheStore) {
   }
 }
 
-// Under a divided budget its hosts cannot bear witness.
-TEST(Relays, NoRestartedMatcherServesOnARelaysWordAlone) {
-  Trial trial(Script(7s, "fleet_budget = 0.6\n" + std::string(kRelayed),
-                     R"({ at_s = 4, for_s = 0.2, do = "kill", role = "router" })"));
-  trial.run().RunUntil(3900ms);
-  for (const NodeId coordinator : trial.run().fleet().layout().Find(Kind::kCoordinator))
-    trial.engine().Kill(coordinator);
-  trial.run().RunUntil(6s);
-  EXPECT_FALSE(trial.Serving(trial.Find(Kind::kMatcher)));
-}
-
 nlohmann::ordered_json ControlFigures(int cells) {
   const Scenario scenario =
       Script(3s,

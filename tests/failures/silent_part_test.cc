@@ -70,6 +70,26 @@ TEST_P(SilentAtARestore, NorDoTheyIfItsFloorHasRisenSinceTheBackup) {
   EXPECT_LE(trial.MostLanes(2s, 26s), 1.05 * 3);
 }
 
+// The first version names no matcher.
+TEST_P(SilentAtARestore, NorIfTheBackupDoesNotNameIt) {
+  for (const bool gateways_forget : {false, true}) {
+    Reshaping trial(TwoRegions(30s, kBusy), WithFirstPolicy(CapAt(3)));
+    trial.Until(8s);
+    trial.CutOffCell(kWest);
+    trial.Until(10s);
+    const std::vector<NodeId> gateways = {trial.Find(Kind::kGateway, 0), trial.Find(Kind::kGateway, 1),
+                                          trial.Find(Kind::kGateway, 1, kWest)};
+    for (const NodeId gateway : gateways_forget ? gateways : std::vector<NodeId>())
+      trial.engine().Kill(gateway);
+    RestoreAndForget(trial, trial.run().fleet().store().versions().front()->state(), GetParam());
+    for (const NodeId gateway : gateways_forget ? gateways : std::vector<NodeId>())
+      trial.engine().Start(gateway);
+    trial.Finish();
+    EXPECT_GT(trial.Lanes(27s, 30s, kWest), 1);
+    EXPECT_LE(trial.MostLanes(2s, 30s), 1.05 * 3) << gateways_forget;
+  }
+}
+
 TEST_P(SilentAtARestore, ThatIsDeadLeavesTheOthersTheirBaselinesAndAnyRaise) {
   Reshaping trial(TwoRegions(29s, kLight), WithFirstPolicy(CapAt(2.4)));
   trial.Until(4s);
@@ -109,6 +129,84 @@ INSTANTIATE_TEST_SUITE_P(, SilentAtARestore,
                          ::testing::Values(Forget::kNobody, Forget::kMatchers, Forget::kCoordinators,
                                            Forget::kBoth),
                          NameOf);
+
+TEST(SilentPart, IsCountedThoughTheOnlyCoordinatorThatOutlivedARestoreHadMissedItsRise) {
+  Reshaping trial(TwoRegions(30s, kBusy), WithFirstPolicy([](wire::Policy& policy) {
+                    policy.set_fleet_budget_lanes(3);
+                    policy.mutable_regions(kWest)->set_budget_lanes(0.5);
+                  }));
+  trial.Until(2s);
+  const wire::State backup = trial.newest();
+  std::vector<NodeId> restarted = trial.run().fleet().layout().Find(Kind::kCoordinator);
+  trial.Partition({restarted.back()});
+  restarted.pop_back();
+  trial.Edit([](wire::Policy& policy) {
+    policy.mutable_regions(kEast)->set_budget_lanes(0.5);
+    policy.mutable_regions(kWest)->clear_budget_lanes();
+  });
+  trial.Until(10s);
+  restarted.insert(restarted.end(), {trial.Find(Kind::kGateway, 0), trial.Find(Kind::kGateway, 1),
+                                     trial.Find(Kind::kGateway, 1, kWest)});
+  for (const NodeId node : restarted) trial.engine().Kill(node);
+  trial.CutOffCell(kWest);
+  RestoreAndForget(trial, backup, Forget::kMatchers);
+  for (const NodeId node : restarted) trial.engine().Start(node);
+  trial.run().Finish();
+  EXPECT_GT(trial.Lanes(27s, 30s, kWest), 2);
+  EXPECT_LE(trial.MostLanes(2s, 30s), 1.05 * 3);
+}
+
+// Its region is heard through the matcher that had no hosts, and new hosts start there.
+TEST(SilentPart, IsCountedAfterARestoreThatNobodyRecallsThoughItsRegionIsHeard) {
+  Reshaping trial(Script(30s, "regions.east = { hosts = { gen2 = 8 }, rate = 1600 }"),
+                  WithFirstPolicy(CapAt(3)));
+  const Layout& layout = trial.run().fleet().layout();
+  const std::vector<NodeId> hosts = layout.Find(Kind::kHost);
+  std::vector<NodeId> restarted(hosts.begin(), hosts.begin() + 4);
+  for (const NodeId node : restarted) trial.engine().Kill(node);
+  trial.Until(10s);
+  const int feeder = trial.Metric(trial.Find(Kind::kMatcher), "tariff_matcher_attached_hosts") > 0 ? 0 : 1;
+  std::set<sim::MachineId> away(hosts.begin() + 4, hosts.end());
+  away.insert({trial.Find(Kind::kMatcher, feeder), trial.Find(Kind::kGateway)});
+  trial.Partition(away);
+  std::ranges::copy(layout.Find(Kind::kCoordinator), std::back_inserter(restarted));
+  restarted.insert(restarted.end(), {trial.Find(Kind::kMatcher, 1 - feeder), trial.Find(Kind::kGateway, 1)});
+  for (const NodeId node : restarted) trial.engine().Kill(node);
+  trial.Restore(trial.run().fleet().store().versions().front()->state(), Version{1000});
+  for (const NodeId node : restarted) trial.engine().Start(node);
+  trial.Finish();
+  EXPECT_GT(trial.Lanes(27s, 30s), 2);
+  EXPECT_LE(trial.MostLanes(2s, 30s), 1.05 * 3);
+}
+
+TEST(SilentPart, AFleetThatRestartsWholeAtARestoreWaitsForNoMatcherOrHostThatIsGone) {
+  Reshaping trial(TwoRegions(26s, kLight), WithFirstPolicy(CapAt(4)));
+  trial.Until(8s);
+  const wire::State backup = trial.newest();
+  std::vector<NodeId> nodes;
+  for (const Kind kind : {Kind::kCoordinator, Kind::kMatcher, Kind::kGateway, Kind::kHost})
+    std::ranges::copy(trial.run().fleet().layout().Find(kind), std::back_inserter(nodes));
+  for (const NodeId node : nodes) trial.engine().Kill(node);
+  trial.Restore(backup, Version{1000});
+  for (const NodeId gone : {trial.Find(Kind::kMatcher), trial.Find(Kind::kHost)}) std::erase(nodes, gone);
+  for (const NodeId node : nodes) trial.engine().Start(node);
+  trial.Finish();
+  EXPECT_EQ(trial.Unanswered(19s), 0);
+  EXPECT_EQ(trial.Figure("host_version_reversions"), 0);
+}
+
+TEST(SilentPart, ThatNobodyRecallsIsCalledStrandedAndFreesTheBudgetOnceItIsRetired) {
+  Reshaping trial(TwoRegions(30s, kLight), WithFirstPolicy(CapAt(3)));
+  trial.Until(8s);
+  trial.KillCell(kWest);
+  RestoreAndForget(trial, wire::State(trial.newest()), Forget::kBoth);
+  trial.Until(22s);
+  EXPECT_GT(trial.Status().regions(kWest).stranded(), 1);
+  trial.Retire("west");
+  trial.Finish();
+  EXPECT_EQ(trial.Unanswered(25s), 0);
+  EXPECT_GT(trial.Lanes(27s, 30s), 0.9 * 3);
+}
 
 TEST(SilentPart, IsStillCountedAfterASecondRestore) {
   Reshaping trial(TwoRegions(26s, kBusy), WithFirstPolicy(CapAt(3)));

@@ -10,6 +10,7 @@
 #include "tariff/economy/estimate.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/file/policy_file.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {

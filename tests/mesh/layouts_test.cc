@@ -5,6 +5,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/policy/snapshot.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {

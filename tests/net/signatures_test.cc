@@ -10,6 +10,7 @@
 #include "tariff/net/state_frames.h"
 #include "tariff/net/tls_notary.h"
 #include "tariff/policy/file/policy_file.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {
@@ -101,7 +102,7 @@ class Signing : public NetTest {
 };
 
 TEST_F(Signing, EveryRegionsHostsTakeTheirSlice) {
-  wire::Policy policy = SamplePolicy();
+  wire::Policy policy = WithCells(1)->policy();
   while (policy.regions_size() < 9) {
     wire::Policy::Region added = policy.regions(0);
     added.set_name("more" + std::to_string(policy.regions_size()));
@@ -122,9 +123,9 @@ TEST_F(Signing, NoPartOfAVersionOrASliceCanBeChanged) {
       [](wire::State& state) { state.mutable_policy()->set_deadline_ms(99); },
       [](wire::State& state) { state.mutable_policy()->add_drained("more-4"); },
       [](wire::State& state) { state.mutable_caps(0)->set_since(9); },
-      [](wire::State& state) { state.mutable_plan()->mutable_regions(1)->add_pools()->set_hosts(1); },
+      [](wire::State& state) { state.mutable_plan()->mutable_regions(0)->add_pools()->set_hosts(1); },
       [](wire::State& state) { state.mutable_plan()->mutable_regions(0)->set_class_prices(0, 3); }};
-  for (const SnapshotPtr& genuine : {matcher_.Whole(), matcher_.Slice(1)}) {
+  for (const SnapshotPtr& genuine : {matcher_.Whole(), matcher_.Slice(0)}) {
     EXPECT_EQ(Verdict(Edited(genuine, [](wire::State& /*state*/) {})), "OK");
     for (const auto& edit : edits)
       EXPECT_THAT(Verdict(Edited(genuine, edit)), HasSubstr("not what was signed"));
@@ -132,9 +133,10 @@ TEST_F(Signing, NoPartOfAVersionOrASliceCanBeChanged) {
   }
 }
 
-TEST_F(Signing, ASliceCannotBringASecondRegionsPools) {
+TEST_F(Signing, ASliceCannotBringACell) {
   const SnapshotPtr both = Edited(matcher_.Slice(0), [&](wire::State& state) {
-    state.mutable_plan()->mutable_regions(1)->add_pools()->set_hosts(1);
+    state.mutable_policy()->mutable_regions(0)->clear_hosts();
+    *state.mutable_policy()->add_cells() = matcher_.Whole()->policy().cells(0);
   });
   EXPECT_THAT(Verdict(both), HasSubstr("not what was signed"));
 }

@@ -40,7 +40,7 @@ TEST(Packing, EditedCellsCannotBeLeftOut) {
 
 TEST(Packing, ThreeThousandCellsCostARouterLittleAndFitTheStoreManyTimes) {
   const SnapshotPtr state = ManyCells(3000);
-  EXPECT_GT(state->bytes().size(), 200'000);
+  EXPECT_GT(state->bytes().size(), 150'000);
   EXPECT_LT(state->Record().size(), 70'000);
   EXPECT_LT(state->packing().abridged().size(), 1000);
   EXPECT_EQ(Snapshot::Unpack(state->packing().abridged(), state).value()->bytes(), state->bytes());

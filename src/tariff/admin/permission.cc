@@ -10,7 +10,7 @@ absl::Status MayAsk(const Credential& caller, const wire::AdminRequest& request)
   if (caller.kind == Credential::Kind::kOperator) return absl::OkStatus();
   if (caller.kind != Credential::Kind::kTeam)
     return absl::PermissionDeniedError("only an operator's certificate may ask this");
-  if (!request.has_change()) return absl::OkStatus();
+  if (!request.has_change() && !request.has_restore()) return absl::OkStatus();
   const wire::ChangeRequest& change = request.change();
   const std::string own = caller.name.substr(0, caller.name.find('/'));
   // Not a removal, which would shed the weight and the share that operators have set.

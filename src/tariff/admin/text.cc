@@ -61,8 +61,7 @@ std::string DescribePressure(const Status::Region& region) {
 
 std::string Obstacle(const Status& status) {
   if (!status.reaches_store()) return "; it CANNOT REACH THE STORE";
-  if (status.store_behind())
-    return "; THE STORE HAS LOST VERSIONS, and a refill needs over half of the coordinators";
+  if (status.store_behind()) return "; THE STORE HAS LOST VERSIONS, and " + status.store_awaits();
   return status.hears_too_few() ? "; it HEARS TOO FEW COORDINATORS for any plan or change" : "";
 }
 

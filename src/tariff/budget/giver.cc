@@ -56,6 +56,11 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
   absl::flat_hash_set<std::string> listed;
   for (const wire::Floors::Entry& entry : floors.entries()) {
     Account& account = Open(entry.matcher());
+    // Of one that it has never heard, it knows only what is stored.
+    if (account.inherited && account.last.matcher().empty() && entry.floor() < account.entry) {
+      account.floor = {};
+      account.floor.Add(now, entry.floor(), opened_at_ + NoShorter(kFloorTerm));
+    }
     account.entry = account.stored = entry.floor();
     if (account.region.empty()) account.region = entry.region();
     listed.insert(entry.matcher());

@@ -110,7 +110,12 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void OnPeerState(Time now, SnapshotPtr state) override;
   // A router's key must not choose between two histories, so it may only add to the store's.
   void OnHandedBack(Time now, const SnapshotPtr& state) override {
-    if (AccountsFor(*state, *snapshot())) OnPeerState(now, state);
+    if (!snapshot()) {
+      const SnapshotPtr restored = store_.BareRestore();
+      if (restored && restored->state().fleet() == state->state().fleet()) OnPeerState(now, state);
+      return;
+    }
+    AccountsFor(*state, *snapshot()) ? OnPeerState(now, state) : refill_.KeepRoutersCopy(state);
   }
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) override;
@@ -136,7 +141,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     beat.set_reaches_control(peer.Is(wire::Hello::COORDINATOR) ? store_.Reachable(now) : AnswersReads(now));
     beat.set_apart(!quorum_.HearsMajority(now));
-    beat.set_vouches(quorum_.caught_up());
+    beat.set_vouches(quorum_.caught_up() && !IsOutsideHistory());
   }
   Time NextTick() const override { return std::min(NextRound(), leasing_.NextWake()); }
   void OnTick(Time now) override {
@@ -166,6 +171,11 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     warm_at_ = now + kWarmUp;
   }
   void TakeOffer(Time now);
+  // Only higher numbers are offered unasked. Its colleagues can now refill the store, or stop writing to it.
+  void ShowVersion(Time now) {
+    shown_at_ = now;
+    for (const Peer* colleague : coordinators()) network().SendState(colleague->link, snapshot());
+  }
   // Only the planner is in a hurry for reports. The others have them with their next beat.
   enum class Audience { kPlanner, kAll };
   void Share(Time now, Audience audience);
@@ -178,11 +188,15 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     writing_ = true;
     store_.Swap(now, expected, std::move(next), [this](Time, const absl::Status&) { writing_ = false; });
   }
+  void Restore(Time now, LinkId link, const std::string& author, const wire::AdminRequest& request);
   void Govern(Time now);
   std::optional<wire::State> Replan(Time now, const Election::Hearing& hearing);
   void Publish(Time now, wire::State next, const Election::Hearing& hearing);
   bool HearsPlanner(Time now) const { return colleagues_.HearsPlanner(now); }
   double ShareHeard(Time now) const { return snapshot() ? reports_.ShareHeard(now, *snapshot()) : 0; }
+  // Its version is of another history than the store's. It then has no part in polls, so that only one of the
+  // two has reads and a planner.
+  bool IsOutsideHistory() const { return refill_.Forked() && !store_.LacksOnlyRival(); }
   bool IsPlanner() const { return tenure_.held(); }
   bool CanWrite(Time now) const {
     return store_.Reachable(now) && !store_.Behind() && quorum_.CanRelease(now);
@@ -190,7 +204,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   // Routers turn to their neighbours otherwise, for reports too. What it cannot release is of no use to them.
   bool AnswersReads(Time now) const {
     const bool releases = quorum_.released() == snapshot() || quorum_.CanRelease(now);
-    return (store_.Reachable(now) && releases) || quorum_.CanPoll(now);
+    return (store_.Reachable(now) && releases) || (quorum_.CanPoll(now) && !IsOutsideHistory());
   }
   bool ChangeUnderWay(Time now) const { return desk_.changing() || colleagues_.AreChanging(now); }
   // What a drain leaves of a divided budget is idle until the next plan.
@@ -229,6 +243,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   // When it first had a version, unless that began the fleet.
   Time first_version_at_ = kLongAgo;
   Time warm_at_;
+  Time shown_at_ = kLongAgo;
   Time tick_at_ = kNever;
   Time ticked_at_;
   Time share_at_ = kLongAgo;
@@ -278,7 +293,7 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
   if (peer.Is(wire::Hello::COORDINATOR)) return OnColleagueMessage(now, peer, message);
   // What it confirms would be taken for the versions that will have those numbers.
   if (IsAhead(now, peer)) {
-    if (snapshot() && peer.recalled_at == kNever) Recall(now, peer);
+    if ((snapshot() || store_.BareRestore()) && peer.recalled_at == kNever) Recall(now, peer);
     if (peer.recalled_at != kNever && now < peer.recalled_at + kHeardWithin) return;
     return Refuse(now, peer.link,
                   absl::StrCat("it has version ", Number(peer.version), ", which the store lacks"));
@@ -322,7 +337,7 @@ void MeshCoordinator::OnGatewayReport(Time now, wire::GatewayReport& report) {
 void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, wire::Message& message) {
   if (message.has_holding()) return OnHolding(now, peer, message);
   if (message.has_grant()) return post_.PassDown(message);
-  quorum_.OnColleagueMessage(now, peer, message);
+  if (message.has_beat() || !IsOutsideHistory()) quorum_.OnColleagueMessage(now, peer, message);
   colleagues_.OnMessage(now, peer, message);
   if (peer.hello.name() == config_.name || !message.has_control()) return;
   const wire::Control& control = message.control();
@@ -373,7 +388,7 @@ void MeshCoordinator::OnReadRequest(Time now, LinkId link, uint64_t id) {
     if (read.ok() && *read && !store_.Behind()) quorum_.Answer(link, id, (*read)->version());
   });
   // The store may be down, and is slow to say so.
-  if (!store_.Behind()) quorum_.Poll(now, link, id);
+  if (!IsOutsideHistory()) quorum_.Poll(now, link, id);
 }
 
 void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& caller,
@@ -404,9 +419,28 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
   if (request.has_change() && snapshot() && now < std::max(warm_at_, first_version_at_ + kWarmUp) &&
       (now < warm_at_ - kWarmUp + kHeardWithin || ShareHeard(now) < 1))
     return fail(absl::UnavailableError("the coordinator has yet to hear every region"));
+  if (request.has_restore()) return Restore(now, link, caller.name, request);
   const bool was_changing = desk_.changing();
   desk_.OnRequest(now, link, caller, request);
   if (desk_.changing() && !was_changing) Share(now, Audience::kAll);
+}
+
+void MeshCoordinator::Restore(Time now, LinkId link, const std::string& author,
+                              const wire::AdminRequest& request) {
+  absl::StatusOr<wire::State> next = refill_.Restore(now, request.restore(), author);
+  if (!next.ok()) return desk_.Respond(link, request.tag(), FailedResponse(next.status()));
+  tenure_.Claim(*next);
+  wire::Message done;
+  done.mutable_admin_response()->set_tag(request.tag());
+  done.mutable_admin_response()->mutable_changed()->set_version(next->version());
+  store_.Swap(now, store_.Behind().value_or(version()), *std::move(next),
+              [this, link, done](Time, const absl::Status& stored) {
+                const wire::AdminResponse& response = done.admin_response();
+                if (stored.ok()) return quorum_.SendAfter(Version{response.changed().version()}, link, done);
+                desk_.Respond(link, response.tag(),
+                              FailedResponse(absl::UnavailableError(absl::StrCat(
+                                  "the store did not confirm the restore: ", stored.message()))));
+              });
 }
 
 void MeshCoordinator::OnVersion(Time now) {
@@ -433,7 +467,8 @@ void MeshCoordinator::DoRound(Time now) {
   store_.SetProbers(HearsPlanner(now) ? quorum_.others() + 1 : 1);
   store_.Tick(now);
   TakeOffer(now);
-  quorum_.SetReadStore(store_.EverReached() && !store_.Behind());
+  if (IsOutsideHistory() && now >= shown_at_ + kHeardWithin) ShowVersion(now);
+  quorum_.SetReadStore(store_.VouchesForKnown());
   quorum_.OnTick(now);
   gateway_lists_.Tick(now, *this);
   registrar_.Tick(now, matchers_);
@@ -466,8 +501,7 @@ void MeshCoordinator::TakeOffer(Time now) {
   if (!offered_ || (!snapshot() && !store_.EverReached() && now - started_at_ < kStoreFirst)) return;
   const SnapshotPtr offered = std::exchange(offered_, nullptr);
   if (store_.IsFork(*offered)) {
-    // Only higher numbers are offered unasked. Whoever reaches the store can now refill it.
-    for (const Peer* colleague : coordinators()) network().SendState(colleague->link, snapshot());
+    ShowVersion(now);
   } else {
     Adopt(now, offered);
   }
@@ -583,7 +617,8 @@ wire::FleetStatus MeshCoordinator::Status(Time now, const std::string& product) 
   ahead_.Fill(view);
   wire::FleetStatus status = MakeStatus(*snapshot(), view);
   status.set_hears_too_few(!quorum_.CanRelease(now));
-  status.set_store_behind(store_.Behind().has_value());
+  status.set_store_awaits(refill_.Awaited());
+  status.set_store_behind(!status.store_awaits().empty());
   learning_.Describe(now, status);
   return status;
 }
@@ -592,6 +627,8 @@ void MeshCoordinator::Collect(MetricSink& sink) const {
   CollectFleet(Status(ticked_at_), sink);
   sink.Gauge("tariff_planner_elected", "1 on the coordinator that plans.",
              IsPlanner() && CanWrite(ticked_at_) ? 1 : 0);
+  sink.Gauge("tariff_store_behind", "1 while the store lacks a version that coordinators hold.",
+             refill_.Awaited().empty() ? 0 : 1);
   sink.Counter("tariff_planner_solves_total", "Times that this coordinator solved for prices.",
                static_cast<double>(planner_.solves()));
   constexpr std::string_view kHelp = "Plans that this coordinator tried to store.";

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tariff/budget/apportion.h"
+#include "tariff/control/doubted_floors.h"
 #include "tariff/control/openings.h"
 
 namespace tariff {
@@ -147,7 +148,7 @@ std::optional<google::protobuf::RepeatedPtrField<wire::Cap>> Leasing::ProposeFlo
     *cap.mutable_floors() = *std::move(floors);
     changed = true;
   }
-  if (!changed) return std::nullopt;
+  if (!NarrowDoubts(now, *mesh_.snapshot(), reports_, caps) && !changed) return std::nullopt;
   proposed_at_ = now;
   return caps;
 }

@@ -26,8 +26,7 @@ absl::Status Unavailable(const absl::Status& cause) {
 }
 
 absl::Status StoreIsBehind() {
-  return absl::UnavailableError(
-      "the store has lost versions, and is refilled once over half of the coordinators hear each other");
+  return absl::UnavailableError("the store has lost versions; `tariff status` says what that waits for");
 }
 
 wire::Model ParseModel(const std::string& bytes) {

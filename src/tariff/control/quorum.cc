@@ -35,12 +35,15 @@ bool Quorum::CanPoll(Time now) const {
 
 Quorum::Assent Quorum::HoldsNewest(Time now, Time since, Version newest) const {
   size_t assenting = 1;
+  size_t vouching = caught_up() ? 1 : 0;
   for (const auto& [name, word] : Words(now)) {
     if (Version{word->version()} > newest) return Assent::kContradicted;
-    if (word->echo_us() >= Stamp(since)) ++assenting;
+    if (word->echo_us() < Stamp(since)) continue;
+    ++assenting;
+    vouching += word->vouches() ? 1 : 0;
   }
   if (assenting >= size()) return Assent::kAll;
-  return assenting >= Majority() ? Assent::kMajority : Assent::kFew;
+  return vouching >= Majority() ? Assent::kMajority : Assent::kFew;
 }
 
 void Quorum::OnVersion(Time now) {

@@ -45,7 +45,7 @@ class Quorum {
   bool caught_up() const { return read_store_ || polled_; }
 
   // Who has said since a time that it holds no version above `newest`, this coordinator included. A majority
-  // meets every half that has acknowledged a change.
+  // counts only those that have caught up, and so meets every half that has acknowledged a change.
   enum class Assent { kContradicted, kFew, kMajority, kAll };
   Assent HoldsNewest(Time now, Time since, Version newest) const;
   // How many more the fleet has.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/control/doubted_floors.h"
 #include "tariff/control/openings.h"
 #include "tariff/policy/succession.h"
 
@@ -13,6 +14,14 @@ namespace {
 
 // Colleagues that run have linked and spoken by then.
 constexpr Duration kLinkUp = FromMillis(1500);
+// In the year 2286. A clock that is wrong by more must not use up the numbers.
+constexpr int64_t kLatestUnixMs = 10'000'000'000'000;
+
+std::string Describe(const Snapshot& copy) {
+  const wire::Change& change = copy.state().change();
+  return absl::StrCat("version ", Number(copy.version()), " (last changed by ", change.author(), ": ",
+                      change.summary(), ")");
+}
 
 }  // namespace
 
@@ -45,39 +54,97 @@ const std::string* Refill::SilentColleague() const {
 }
 
 // Whatever is written now replaces what the others hold, so it must be the newest that they have.
-bool Refill::MayRefill(Time now) const {
+bool Refill::HasSeenTheNewest(Time now) const {
   // The store's own version is weighed too, so this replaces no more than an operator's change would.
   if (store_.LacksOnlyRival()) return quorum_.CanRelease(now);
   using Assent = Quorum::Assent;
   const Time since = store_.behind_since();
   const Assent assent = quorum_.HoldsNewest(now, since, Highest());
-  if (assent == Assent::kContradicted) return false;
-  if (assent == Assent::kAll) return true;
-  // The rest may only be slow to link, and those that answer may have restarted.
-  return assent == Assent::kMajority && now - since >= kLinkUp;
+  // The rest, and routers that hold more, may only be slow to link.
+  return assent == Assent::kAll || (assent == Assent::kMajority && now - since >= kLinkUp);
 }
 
-// Of all that the store has had, this keeps what was changed last.
-wire::State Refill::Refilled(Time now, Version stored) {
-  SnapshotPtr kept = mesh_.snapshot();
-  const SnapshotPtr& rival = store_.rival();
-  const SnapshotPtr& read = store_.last_read();
-  if (rival && HasLaterChange(*rival, *kept, false)) kept = rival;
-  if (read && HasLaterChange(*read, *kept, true)) kept = read;
-  std::vector<SnapshotPtr> lost = {mesh_.snapshot(), rival, read};
-  std::erase_if(lost, [&](const SnapshotPtr& other) { return !other || AccountsFor(*kept, *other); });
-  wire::State state = RestoredState(kept->state(), Version{Number(Highest()) + kLostVersions});
-  if (!lost.empty()) DoubtFloors(state);
-  EnterRefill(*kept, lost, store_.Draw(now), state);
+std::vector<SnapshotPtr> Refill::Copies() const {
+  std::vector<SnapshotPtr> copies = {mesh_.snapshot(), store_.rival(),
+                                     store_.Behind() ? store_.last_read() : nullptr};
+  std::erase(copies, nullptr);
+  return copies;
+}
+
+SnapshotPtr Refill::Fullest() const {
+  const std::vector<SnapshotPtr> copies = Copies();
+  const auto fullest = std::ranges::find_if(copies, [&](const SnapshotPtr& one) {
+    return std::ranges::all_of(copies, [&](const SnapshotPtr& other) { return Supersedes(*one, *other); });
+  });
+  return fullest == copies.end() ? nullptr : *fullest;
+}
+
+wire::State Refill::Refilled(const Snapshot& kept) const {
+  const Version stored = store_.Behind().value_or(Version{});
+  wire::State state = RestoredState(kept.state(), Version{Number(Highest()) + kLostVersions});
+  // Another planner has leased meanwhile.
+  if (store_.last_read() && store_.last_read()->plan().epoch() > kept.plan().epoch())
+    DoubtFloors(store_.last_read()->policy(), state);
+  EnterRefill(kept.state(), state);
   EnterInHistory(
       state, config_.name,
-      lost.empty()
-          ? absl::StrCat("refilled from the coordinator's version ", Number(kept->version()),
-                         "; the store had ", stored == Version{} ? "none" : absl::StrCat(Number(stored)))
-          : absl::StrCat("kept version ", Number(kept->version()),
-                         ", which was changed after the store had lost version ",
-                         Number(lost.front()->version()), "; any changes that only that one had are lost"));
+      absl::StrCat("refilled from the coordinator's version ", Number(kept.version()), "; the store had ",
+                   stored == Version{} ? "none" : absl::StrCat(Number(stored))));
   return state;
+}
+
+absl::StatusOr<wire::State> Refill::Restore(Time now, const wire::AdminRequest::Restore& request,
+                                            const std::string& author) const {
+  if (!mesh_.snapshot() || !store_.Reachable(now) || store_.BareRestore() || !quorum_.CanRelease(now))
+    return absl::UnavailableError("a restore needs the store, and half of the coordinators with a version");
+  std::vector<SnapshotPtr> copies = Copies();
+  if (routers_copy_) copies.push_back(routers_copy_);
+  const Version wanted{request.version()};
+  auto copy = std::ranges::find(copies, wanted, &Snapshot::version);
+  // Plans may have followed since the operator looked.
+  if (copy == copies.end() && !Forked() && wanted < mesh_.version() &&
+      wanted >= Version{copies[0]->state().change().version()})
+    copy = copies.begin();
+  if (copy == copies.end())
+    return absl::UnavailableError(absl::StrCat("no coordinator that answered has a copy of version ",
+                                               request.version(), "; this one has ", Describe(*copies[0])));
+  // As with a backup, the clock is above any version that a node which is not heard may hold.
+  const uint64_t version =
+      std::max<uint64_t>(Number(std::max(Highest(), (*copy)->version())) + kLostVersions,
+                         1000 * std::clamp<int64_t>(request.unix_ms(), 0, kLatestUnixMs));
+  wire::State present = copies[0]->state();
+  present.set_version(version - 1);
+  wire::State state = WithPolicy(present, (*copy)->policy());
+  *state.mutable_change() = (*copy)->state().change();
+  *state.mutable_lineage() = (*copy)->state().lineage();
+  EnterInHistory(
+      state, author,
+      absl::StrCat("restored from version ", Number((*copy)->version()), "; changes that it lacks are lost"));
+  state.mutable_change()->set_unix_ms(std::max<int64_t>(request.unix_ms(), 1));
+  state.mutable_lineage()->set_restored_version(version);
+  state.mutable_plan()->set_restored_version(version);
+  state.mutable_plan()->clear_planner();
+  OpenFloors(now, reports_, state);
+  DoubtFloors(present.policy(), state);
+  return state;
+}
+
+std::string Refill::Awaited() const {
+  if (store_.BareRestore())
+    return "it has been restored, and half of the coordinators must hear each other to take that up";
+  if (!mesh_.snapshot() || (!store_.Behind() && !Forked())) return "";
+  const std::vector<SnapshotPtr> copies = Copies();
+  if (!Forked()) {
+    return absl::StrCat(
+        "it is refilled once the coordinators that may hold a later change are heard. If they are gone for "
+        "good, run `tariff policy restore ",
+        Number(mesh_.version()), "`");
+  }
+  const auto other =
+      std::ranges::find_if(copies, [&](const SnapshotPtr& copy) { return !Supersedes(*copies[0], *copy); });
+  return absl::StrCat("it has since taken other changes. ", config_.name, " has ", Describe(*copies[0]),
+                      ", and the other history has ", Describe(**other),
+                      ". Keep one with `tariff policy restore VERSION`");
 }
 
 std::optional<wire::State> Refill::First() const {
@@ -92,30 +159,26 @@ std::optional<wire::State> Refill::First() const {
   return state;
 }
 
-// As for any change, half of the coordinators suffice. But the rest, or any that has restarted, may have
-// known later floors.
+// As for any change, half of the coordinators suffice. But only a majority that has not restarted is sure to
+// know the last floors. Otherwise routers are given the time to hand theirs back.
 std::optional<wire::State> Refill::TakenUp(Time now, const Snapshot& restored) const {
-  using Assent = Quorum::Assent;
-  const Assent assent = quorum_.HoldsNewest(now, store_.behind_since(), mesh_.version());
-  if (assent != Assent::kAll && (now < store_.behind_since() + kLinkUp || !quorum_.CanRelease(now)))
-    return std::nullopt;
   const SnapshotPtr& present = mesh_.snapshot();
-  wire::State state = TakeUpRestore(restored.state(), (present ? *present : restored).state());
+  const bool sure =
+      present && quorum_.CanPoll(now) &&
+      quorum_.HoldsNewest(now, store_.behind_since(), mesh_.version()) >= Quorum::Assent::kMajority;
+  if (!sure && (now < store_.behind_since() + kLinkUp || !quorum_.CanRelease(now))) return std::nullopt;
+  const Snapshot& before = present ? *present : restored;
+  wire::State state = TakeUpRestore(restored.state(), before.state());
   OpenFloors(now, reports_, state);
-  // Nothing then bounds what a silent matcher holds, until it is heard or retired or its floor has ended.
-  for (wire::Cap& cap : *state.mutable_caps()) {
-    for (wire::Floors::Entry& entry : *cap.mutable_floors()->mutable_entries()) {
-      if (!present) entry.set_floor(std::max(1.0, entry.floor()));
-    }
-  }
-  if (!present || assent != Assent::kAll) DoubtFloors(state);
+  if (!sure) DoubtFloors(before.policy(), state);
   return state;
 }
 
 std::optional<wire::State> Refill::Propose(Time now) {
   if (const SnapshotPtr restored = store_.BareRestore()) return TakenUp(now, *restored);
   if (!mesh_.snapshot()) return First();
-  return MayRefill(now) ? std::optional(Refilled(now, store_.Behind().value_or(Version{}))) : std::nullopt;
+  const SnapshotPtr kept = Fullest();
+  return kept && HasSeenTheNewest(now) ? std::optional(Refilled(*kept)) : std::nullopt;
 }
 
 absl::Status Refill::CheckCanStart() const {

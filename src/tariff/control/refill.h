@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "tariff/control/coordinator.h"
 #include "tariff/control/quorum.h"
@@ -12,14 +13,29 @@ namespace tariff {
 
 // What to write to a store that lacks the fleet's newest version: one that is new, has lost versions, or has
 // been restored from a backup.
+//
+// Invariant: no refill gives up a change, or lets one be made beside a change that a coordinator still holds.
+// So it writes only a copy that supersedes all others, once it is sure to have seen the newest. Anything else
+// takes an operator's restore.
 class Refill {
  public:
-  Refill(const CoordinatorConfig& config, const MeshRole& mesh, StoreLink& store, const Quorum& quorum,
+  Refill(const CoordinatorConfig& config, const MeshRole& mesh, const StoreLink& store, const Quorum& quorum,
          const ReportBook& reports)
       : config_(config), mesh_(mesh), store_(store), quorum_(quorum), reports_(reports) {}
 
   // Nothing, until enough colleagues have said what they hold. The store must be behind.
   std::optional<wire::State> Propose(Time now);
+  // Whether it knows of two versions, each with a change that the other lacks.
+  bool Forked() const {
+    return mesh_.snapshot() && (store_.Behind() || store_.rival()) && !store_.BareRestore() && !Fullest();
+  }
+  // What must happen before anything is stored again, in words for an operator. Empty if nothing must.
+  std::string Awaited() const;
+  // A version that only routers had. Their keys must not choose between two histories, but an operator may.
+  void KeepRoutersCopy(SnapshotPtr copy) { routers_copy_ = std::move(copy); }
+  // An ordinary change to the policy of one of its copies, under a number above all.
+  absl::StatusOr<wire::State> Restore(Time now, const wire::AdminRequest::Restore& request,
+                                      const std::string& author) const;
   // Says why an empty store gets no first policy, if that is for want of a colleague.
   absl::Status CheckCanStart() const;
 
@@ -29,16 +45,21 @@ class Refill {
   bool MayStartFleet() const;
   // The address of one that is not heard, or null.
   const std::string* SilentColleague() const;
-  bool MayRefill(Time now) const;
-  wire::State Refilled(Time now, Version stored);
+  // Its own version, a colleague's and the store's, as far as it has those.
+  std::vector<SnapshotPtr> Copies() const;
+  // The one that supersedes the others, or null.
+  SnapshotPtr Fullest() const;
+  bool HasSeenTheNewest(Time now) const;
+  wire::State Refilled(const Snapshot& kept) const;
   std::optional<wire::State> First() const;
   std::optional<wire::State> TakenUp(Time now, const Snapshot& restored) const;
 
   const CoordinatorConfig& config_;
   const MeshRole& mesh_;
-  StoreLink& store_;
+  const StoreLink& store_;
   const Quorum& quorum_;
   const ReportBook& reports_;
+  SnapshotPtr routers_copy_;
 };
 
 }  // namespace tariff

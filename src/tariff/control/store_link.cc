@@ -81,7 +81,7 @@ uint64_t StoreLink::Draw(Time now) {
 
 void StoreLink::Start(Time now) {
   store_.Watch([this](Time at, const SnapshotPtr& stored) {
-    if (stored->state().fleet() != 0 && !IsFork(*stored)) on_version_(at, stored);
+    if (stored->state().fleet() != 0 && !IsFork(*stored)) HandOver(at, stored);
   });
   StartRead(now);
 }
@@ -127,7 +127,7 @@ void StoreLink::StartRead(Time now) {
       behind_ = lacks_known || lacks_only_rival_ ? std::optional(stored) : std::nullopt;
       matched_at_ = behind_ ? kLongAgo : std::max(matched_at_, now);
       behind_since_ = behind_ ? std::min(behind_since_, at) : kNever;
-      if (*read && !fork) on_version_(at, *read);
+      if (*read && !fork) HandOver(at, *read);
       if (!behind_ && stored == disowned_) Renew(**read, (*read)->state().fleet());
     }
     for (const Reader& reader : readers) reader(at, read);
@@ -136,7 +136,7 @@ void StoreLink::StartRead(Time now) {
 }
 
 // An emptied store may get a first policy from a write that lost the race at the fleet's start and was sent
-// again, or from a restarted coordinator of an earlier release. Nothing can be built on it.
+// again. Nothing can be built on it.
 bool StoreLink::IsFalseStart(const Snapshot& stored) const {
   return EverReached() && known_ && stored.version() == Version{1} &&
          stored.state().fleet() != known_->state().fleet();
@@ -174,6 +174,7 @@ void StoreLink::Renew(const Snapshot& stored, uint64_t fleet) {
   wire::State next = stored.state();
   next.set_version(next.version() + 1);
   next.set_fleet(fleet);
+  if (IsBareRestore(stored.state())) next = RestoredState(next, Version{next.version()});
   store_.Swap(stored.version(), *Snapshot::Make(std::move(next)),
               [this](Time at, const absl::Status& status) {
                 renewing_ = false;
@@ -202,7 +203,7 @@ void StoreLink::Swap(Time now, Version expected, wire::State next, Store::Callba
                   matched_at_ = std::max(matched_at_, now);
                   behind_since_ = kNever;
                   stored_fleet_ = next->state().fleet();
-                  on_version_(at, next);
+                  HandOver(at, next);
                 }
                 if (absl::IsAborted(status)) run_.Withdraw(Number(next->version()));
                 done(at, std::move(status));

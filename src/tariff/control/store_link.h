@@ -50,6 +50,11 @@ class StoreLink {
   // that number, or a fork, or else did not cover the rival: the store has lost versions, or has never had
   // any.
   std::optional<Version> Behind() const { return behind_; }
+  // Whether the store shows that the known version was the newest: it is not behind, or was seen to hold that
+  // version before it lost it.
+  bool VouchesForKnown() const {
+    return EverReached() && (!behind_ || (known_ && seen_ >= known_->version()));
+  }
   // What it holds, if it is behind only because nobody has taken up an operator's restore. Otherwise null.
   SnapshotPtr BareRestore() const;
   // Whether it is behind the rival alone.
@@ -66,6 +71,10 @@ class StoreLink {
 
  private:
   void StartRead(Time now);
+  void HandOver(Time now, const SnapshotPtr& stored) {
+    seen_ = std::max(seen_, stored->version());
+    on_version_(now, stored);
+  }
   // Fails unless the fleet may build on what a read found.
   absl::Status Vet(const SnapshotPtr& stored);
   bool IsFalseStart(const Snapshot& stored) const;
@@ -89,6 +98,8 @@ class StoreLink {
   // When the last call began that showed the store to have the known version, or a later one.
   Time matched_at_ = kLongAgo;
   SnapshotPtr known_;
+  // The newest that it has handed over.
+  Version seen_{};
   SnapshotPtr rival_;
   bool lacks_only_rival_ = false;
   ChangeRun run_;

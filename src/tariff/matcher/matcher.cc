@@ -409,6 +409,14 @@ void Matcher::SendReport(Time now, Duration unless_within) {
   orders_.warm_hosts().Describe(report);
   roster_.NameHosts(
       now, [&](const Peer& host) { return hosts_ahead_.Has(host, *snapshot()); }, report);
+  // One that takes none of its versions cannot join its roster.
+  for (const Peer* host : peers()) {
+    if (!host->Is(wire::Hello::HOST) || CanWait(*host) || !hosts_ahead_.Has(*host, *snapshot())) continue;
+    wire::HostReport& named = *report.add_hosts();
+    named.set_name(host->hello.name());
+    named.set_state(wire::HostReport::AHEAD);
+    named.set_version(Number(host->version));
+  }
   Report(now, message);
 }
 

@@ -238,7 +238,7 @@ void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
   NoticeStop(now);
   Peer* peer = FindPeer(link);
   if (peer != nullptr && peer->recalled_at != kNever) {
-    if (snapshot->state().slice() || snapshot->state().fleet() != self_.fleet() ||
+    if (snapshot->state().slice() || (snapshot_ && snapshot->state().fleet() != self_.fleet()) ||
         !signatures_.Verify(*snapshot, snapshot->signature()).ok())
       return Refuse(now, link, "no coordinator of this fleet vouches for the version that it handed back");
     return OnHandedBack(now, snapshot->With({}));

@@ -122,6 +122,15 @@ absl::StatusOr<wire::ChangeResult> Operator::Change(wire::ChangeRequest request)
   return response->changed();
 }
 
+absl::StatusOr<wire::ChangeResult> Operator::Restore(Version version) const {
+  wire::AdminRequest admin;
+  admin.mutable_restore()->set_version(Number(version));
+  admin.mutable_restore()->set_unix_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  const absl::StatusOr<wire::AdminResponse> response = Ask(admin);
+  if (!response.ok()) return response.status();
+  return response->changed();
+}
+
 absl::StatusOr<wire::State> Operator::Read(Present* present) const {
   wire::AdminRequest admin;
   admin.mutable_read()->set_with_arriving(present != nullptr);

@@ -26,6 +26,8 @@ class Operator {
   struct Present {
     std::map<std::string, double> arriving;
   };
+  // Stores the policy of that version, from a coordinator's copy, above all versions.
+  absl::StatusOr<wire::ChangeResult> Restore(Version version) const;
   // The newest version, by a linearizable read.
   absl::StatusOr<wire::State> Read(Present* present = nullptr) const;
   absl::StatusOr<wire::ChangeHistory> History(const wire::AdminRequest::History& request) const;

@@ -17,7 +17,6 @@ std::vector<HeldFloor> HeldFloors(const wire::State& state) {
     const double lanes =
         caps[PlaceOf(policy.regions(), cap.region()).value_or(policy.regions_size())].value_or(0);
     for (const wire::Floors::Entry& entry : cap.floors().entries()) {
-      if (entry.matcher().empty()) continue;
       HeldFloor& held =
           by_name.try_emplace(entry.matcher(), HeldFloor{entry.matcher(), entry.region(), HUGE_VAL})
               .first->second;

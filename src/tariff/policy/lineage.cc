@@ -73,10 +73,6 @@ Descent DescentOf(const wire::State& next, const Link& last) {
   return last.version <= forgotten ? Descent::kForgotten : Descent::kNo;
 }
 
-Descent DescentOf(const wire::State& next, const wire::State& held) {
-  return IsRestoredAbove(held, next.version()) ? Descent::kNo : DescentOf(next, LastChange(held));
-}
-
 bool AccountsFor(const wire::State& next, const wire::LineageTip& held) {
   if (IsRestoredAbove(next, held.version())) return true;
   const Descent descent = DescentOf(next, Link{held.run(), held.change(), held.is_receipt()});
@@ -126,16 +122,14 @@ bool DivergesFrom(const Snapshot& next, const wire::LineageTip& held) {
   return next.state().version() >= held.version() && !AccountsFor(next.state(), held);
 }
 
-bool HasLaterChange(const Snapshot& one, const Snapshot& other, bool stored) {
-  const Descent descent = DescentOf(other.state(), one.state());
-  if (descent == Descent::kYes) return false;
-  // A restore may have given that change up on purpose.
-  if (descent == Descent::kNo && !IsRestoredAbove(other.state(), one.state().version())) {
-    // What the store has taken since its last break, it took after it had lost the other.
-    const bool taken = stored && LastChange(one.state()).version > one.plan().restored_version();
-    if (taken || AccountsFor(one, other)) return true;
-  }
-  return ChangedAtMs(other.state()) != 0 && ChangedAtMs(one.state()) > ChangedAtMs(other.state());
+bool Supersedes(const Snapshot& next, const Snapshot& held) {
+  return AccountsFor(next, held) &&
+         (DescentOf(next.state(), LastChange(held.state())) == Descent::kYes ||
+          ChangedAtMs(next.state()) == 0 || ChangedAtMs(held.state()) <= ChangedAtMs(next.state()));
+}
+
+void EnterRefill(const wire::State& kept, wire::State& refill) {
+  refill.mutable_lineage()->set_restored_version(RestoredVersion(kept));
 }
 
 void ChangeRun::Extend(const wire::State& base, uint64_t fresh_id, wire::State& next) {
@@ -152,21 +146,6 @@ void ChangeRun::Extend(const wire::State& base, uint64_t fresh_id, wire::State& 
 
 void ChangeRun::Withdraw(uint64_t version) {
   if (version == last_) last_ = before_last_;
-}
-
-void EnterRefill(const Snapshot& kept, std::span<const SnapshotPtr> lost, uint64_t fresh_id,
-                 wire::State& refill) {
-  wire::Lineage& lineage = *refill.mutable_lineage();
-  lineage.set_restored_version(RestoredVersion(kept.state()));
-  if (lost.empty()) return;
-  for (const SnapshotPtr& version : lost) {
-    for (const Link& run : Runs(version->state().lineage())) Enter(run, lineage);
-  }
-  // These are the last to be forgotten.
-  Enter(LastChange(kept.state()), lineage);
-  for (const SnapshotPtr& version : lost) Enter(LastChange(version->state()), lineage);
-  // To give changes up is itself a change.
-  Enter({fresh_id, refill.version()}, lineage);
 }
 
 }  // namespace tariff

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <span>
-
 #include "tariff/policy/snapshot.h"
 
 // A store that has lost versions gives their numbers to others, so a number does not say what a version
@@ -11,7 +9,7 @@ namespace tariff {
 
 inline constexpr int kRememberedRuns = 64;
 
-// Whether `next` has every change of `held`, or has told of their loss, as an operator's restore does for all
+// Whether `next` has every change of `held`, or has given them up, as an operator's restore does for all
 // versions below it. False if its lineage no longer reaches back that far.
 bool AccountsFor(const Snapshot& next, const Snapshot& held);
 
@@ -21,9 +19,12 @@ wire::LineageTip TipOf(const wire::State& state);
 // it. To follow it would give up an acknowledged change that no operator has given up.
 bool DivergesFrom(const Snapshot& next, const wire::LineageTip& held);
 
-// Whether `one` has a change that `other` lacks, and was changed after any that only `other` has. `stored`
-// says that the store holds `one`. Operators' clocks decide only where nothing else can.
-bool HasLaterChange(const Snapshot& one, const Snapshot& other, bool stored);
+// Whether `next` may be stored in place of `held` though no operator has asked for that. It must account for
+// it, and not by a restore that came before the other's last change. Operators' clocks can only say no.
+bool Supersedes(const Snapshot& next, const Snapshot& held);
+
+// Keeps the mark of the last operator's restore, which the entry of a refill of `kept` would hide.
+void EnterRefill(const wire::State& kept, wire::State& refill);
 
 // One process's run of changes.
 class ChangeRun {
@@ -39,9 +40,5 @@ class ChangeRun {
   uint64_t last_ = 0;
   uint64_t before_last_ = 0;
 };
-
-// Sets the lineage of a refill, which has the policy of `kept` and tells of the loss of the `lost`.
-void EnterRefill(const Snapshot& kept, std::span<const SnapshotPtr> lost, uint64_t fresh_id,
-                 wire::State& refill);
 
 }  // namespace tariff

@@ -104,14 +104,4 @@ wire::State TakeUpRestore(const wire::State& restored, wire::State present) {
   return next;
 }
 
-void DoubtFloors(wire::State& state) {
-  for (wire::Cap& cap : *state.mutable_caps()) {
-    // No matcher has the empty name, which comes first.
-    auto& entries = *cap.mutable_floors()->mutable_entries();
-    if (!entries.empty() && entries[0].matcher().empty()) continue;
-    entries.Add();
-    std::rotate(entries.begin(), entries.end() - 1, entries.end());
-  }
-}
-
 }  // namespace tariff

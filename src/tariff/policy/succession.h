@@ -23,10 +23,6 @@ bool IsBareRestore(const wire::State& state);
 // The version after that: the fleet's `present` one, changed to the restored policy.
 wire::State TakeUpRestore(const wire::State& restored, wire::State present);
 
-// For a state whose floors may lack some matcher. The next planner then raises nobody until all leases have
-// ended.
-void DoubtFloors(wire::State& state);
-
 // Gives `after` a cap for each budget that its policy divides: that of `before`, or else a new one.
 void CarryCaps(const wire::State& before, wire::State& after);
 

@@ -86,7 +86,7 @@ function drawNotices(status) {
     listed("Price floors", floors);
   const obstacles = [
     status.reaches_store ? "" : "This coordinator cannot reach the store. The fleet may have a newer version.",
-    status.store_behind ? "The store has lost versions. A refill needs over half of the coordinators." : "",
+    status.store_behind ? `The store has lost versions, and ${status.store_awaits}.` : "",
     status.hears_too_few ? "This coordinator hears too few others for any plan or change." : "",
   ];
   fill("notices", ...obstacles.filter(Boolean).map((text) => html("li", "bad", text)));

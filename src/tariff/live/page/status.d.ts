@@ -87,6 +87,7 @@ export interface Status {
   coordinator: string;
   reaches_store: boolean;
   store_behind: boolean;
+  store_awaits: string;
   hears_too_few: boolean;
   sampled_s: number;
   spend_predates_change: boolean;

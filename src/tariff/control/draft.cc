@@ -86,7 +86,8 @@ bool SetPools(const Snapshot& snapshot, const Headcount& count, std::span<const 
       const auto old = std::ranges::find(before, static_cast<uint64_t>(pool.key), &wire::PlannedPool::pool);
       const bool stands =
           old != before.end() && pool.hosts < 2.0 * old->hosts() && old->hosts() < 2 * std::ceil(pool.hosts);
-      changed = changed || !stands;
+      // With one product, a pool's size does not decide where its hosts go.
+      changed = changed || old == before.end() || (!stands && snapshot.pipelines().all().size() > 1);
       wire::PlannedPool& planned = *plan.mutable_regions(seller.region)->add_pools();
       listed[seller.region].push_back(&pool);
       planned.set_pool(static_cast<uint64_t>(pool.key));

@@ -149,7 +149,7 @@ void MatcherLinks::Relink(Time now) {
     wanted.address = peer != nullptr ? peer->address : member.address;
     wanted.kept_until = now + kDeadAfter + mesh_.LongestRequest();
     if (Answers(now, peer)) {
-      ++answering;
+      if (!peer->beat.leaving()) ++answering;
       wanted.awaited_until = kLongAgo;
     } else if (now < wanted.awaited_until) {
       ++awaited;

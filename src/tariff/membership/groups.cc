@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "tariff/policy/budgets.h"
+
 namespace tariff::membership {
 
 std::vector<Group> GroupsOf(const Snapshot& snapshot, int region) {
-  const wire::Policy::Region& stated = snapshot.policy().regions(region);
-  Group group{stated.name()};
-  for (const auto& [hardware, hosts] : stated.hosts()) {
+  const wire::Policy& policy = snapshot.policy();
+  Group group{policy.regions(region).name()};
+  for (int hardware = 0; hardware < policy.classes_size(); ++hardware) {
+    const uint32_t hosts = ExpectedHosts(policy, region, hardware);
     if (hosts > 0) group.scarcest = group.hosts == 0 ? hosts : std::min(group.scarcest, hosts);
     group.hosts += hosts;
   }

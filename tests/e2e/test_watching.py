@@ -18,6 +18,7 @@ RULES = ROOT / "deploy" / "alerts.yml"
 
 
 def metric_names(text):
+    text = re.sub(r"_seconds_(bucket|sum|count)\b", "_seconds", text)
     return set(re.findall(r"\b(?:tariff|process)_[a-z0-9_]*[a-z0-9]", text))
 
 

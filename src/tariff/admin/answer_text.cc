@@ -45,6 +45,20 @@ std::string WhyItStopped(const v1::Explanation& explanation) {
   }
 }
 
+std::string WhereItsTimeWent(const v1::Answer& answer) {
+  const v1::Explanation& it = answer.explanation();
+  const auto ms = [](double time) { return Fixed(std::max(time, 0.0), 1) + " ms"; };
+  std::vector<Row> rows = {
+      {"Took", ms(it.gateway_ms()), ""},
+      {"", ms(it.gateway_ms() - it.matcher_ms()), "at the gateway, and to the matcher and back"}};
+  if (it.earlier_ms() > 0)
+    rows.push_back({"", ms(it.earlier_ms()),
+                    answer.first_stages() > 0 ? "on the first host" : "before it was sent to this host"});
+  rows.push_back({"", ms(it.matcher_ms() - it.earlier_ms() - it.host_ms()), "to the host and back"});
+  rows.push_back({"", ms(it.host_ms()), "on the host, where it took " + ms(it.lane_ms()) + " of lane time"});
+  return Table("lrl", rows);
+}
+
 std::string FormatExplanation(const v1::Answer& answer) {
   const v1::Explanation& explanation = answer.explanation();
   std::vector<Row> steps = {{"STEP TO", "ADDS WORTH", "COSTS MS", "WORTH/MS", "BOUGHT"}};
@@ -59,7 +73,8 @@ std::string FormatExplanation(const v1::Answer& answer) {
       {"Time", absl::StrFormat("the host had %.0f ms, and %.0f ms of work planned",
                                explanation.time_left_ms(), explanation.backlog_ms())}};
   return absl::StrCat(
-      Table("ll", rows), "\n", explanation.steps().empty() ? "" : Table("lrrrl", steps) + "\n",
+      Table("ll", rows), "\n", explanation.gateway_ms() > 0 ? WhereItsTimeWent(answer) + "\n" : "",
+      explanation.steps().empty() ? "" : Table("lrrrl", steps) + "\n",
       Line(absl::StrCat("It stopped at ", answer.depth(), " because ", WhyItStopped(explanation), ".")));
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tariff/admin/figures.h"
 #include "tariff/admin/health.h"
 #include "tariff/admin/product_status.h"
 #include "tariff/admin/response.h"
@@ -191,6 +192,21 @@ Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurve
   return region;
 }
 
+void NameSlowHosts(const FleetView& view, Status& status) {
+  std::vector<const wire::HostReport*> slow;
+  for (const FleetView::Host& host : view.hosts) {
+    if (host.report->slower() > 0) slow.push_back(host.report);
+  }
+  status.set_slow_host_count(slow.size());
+  std::ranges::stable_sort(slow, std::greater(), &wire::HostReport::slower);
+  slow.resize(std::min(slow.size(), figures::kNamesShown));
+  for (const wire::HostReport* host : slow) {
+    Status::SlowHost& entry = *status.add_slow_hosts();
+    entry.set_name(host->name());
+    entry.set_times_slower(host->slower());
+  }
+}
+
 }  // namespace
 
 uint32_t CountedGateways(const wire::State& state, const std::string& region) {
@@ -237,6 +253,7 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   *status.mutable_drained() = policy.drained();
   *status.mutable_price_floors() = policy.price_floors();
   AddProducts(snapshot, view, status);
+  NameSlowHosts(view, status);
   JudgeHealth(surveys, status);
   return status;
 }

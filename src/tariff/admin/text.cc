@@ -4,6 +4,8 @@
 #include <map>
 #include <vector>
 
+#include <map>
+
 #include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
@@ -192,6 +194,36 @@ std::string Classes(const Status& status) {
   return Table("lrrrrrrrrr", rows);
 }
 
+std::string Amount(double number) { return number < 100 ? Figure(number) : Fixed(number, 0); }
+
+void AddOutliersAndMoves(const Status& status, std::vector<Row>& rows) {
+  std::vector<std::string> slow;
+  for (const auto& host : status.slow_hosts())
+    slow.push_back(absl::StrCat(host.name(), " (", Fixed(host.times_slower(), 1), " times)"));
+  if (status.slow_host_count() > slow.size())
+    slow.push_back(absl::StrCat("and ", status.slow_host_count() - slow.size(), " more"));
+  if (!slow.empty()) rows.push_back({"Slow hosts", absl::StrJoin(slow, ", ")});
+  // Classes mostly move together.
+  std::map<std::vector<std::string>, std::vector<const Status::PriceMove*>> by_causes;
+  for (const auto& move : status.price_moves()) {
+    std::vector<std::string> causes = {move.change()};
+    for (const auto& cause : move.causes()) causes.push_back(cause.what());
+    by_causes[causes].push_back(&move);
+  }
+  for (const auto& [causes, moves] : by_causes) {
+    std::vector<std::string> pools;
+    for (const auto* move : moves)
+      pools.push_back(absl::StrCat(move->pool(), " ", Figure(move->from()), " to ", Figure(move->to())));
+    const Status::PriceMove& first = *moves.front();
+    rows.push_back({"Price moved", absl::StrCat(figures::FirstFew(pools), ", in the last ",
+                                                Fixed(first.seconds_ago(), 0), " s")});
+    for (const auto& cause : first.causes())
+      rows.push_back(
+          {"  with", absl::StrCat(cause.what(), ": ", Amount(cause.from()), " to ", Amount(cause.to()))});
+    if (!first.change().empty()) rows.push_back({"  with", first.change()});
+  }
+}
+
 std::string Footer(const Status& status) {
   std::vector<std::string> shares = TopDepths(status.depths(), kDepthsShown);
   const bool partial = std::ranges::any_of(status.regions(), [](const Status::Region& region) {
@@ -207,6 +239,7 @@ std::string Footer(const Status& status) {
     if (std::string names = Laggards(status, region.name()); !names.empty())
       rows.push_back({"  " + region.name(), std::move(names)});
   }
+  AddOutliersAndMoves(status, rows);
   std::ranges::move(WantedRows(status), std::back_inserter(rows));
   return Table("ll", rows);
 }

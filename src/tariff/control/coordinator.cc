@@ -8,6 +8,7 @@
 #include "tariff/admin/metrics.h"
 #include "tariff/admin/nodes.h"
 #include "tariff/admin/permission.h"
+#include "tariff/admin/price_moves.h"
 #include "tariff/admin/product_change.h"
 #include "tariff/admin/response.h"
 #include "tariff/control/colleagues.h"
@@ -246,6 +247,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   Time shown_at_ = kLongAgo;
   Time tick_at_ = kNever;
   Time ticked_at_;
+  PriceMoves price_moves_;
   Time share_at_ = kLongAgo;
   Time told_all_at_ = kLongAgo;
   Time summed_at_ = kLongAgo;
@@ -462,6 +464,7 @@ void MeshCoordinator::DoRound(Time now) {
   if (!reaches_store) election_.AwaitStore(now);
   const bool swept = SharesWithBeats();
   ticked_at_ = now;
+  if (snapshot() && price_moves_.Due(now)) price_moves_.Add(now, Status(now));
   tick_at_ = now + (ChangeMayIdleLanes(now) ? kHurry : kTick);
   // Whoever may have to write must know at once that it cannot.
   store_.SetProbers(HearsPlanner(now) ? quorum_.others() + 1 : 1);
@@ -620,6 +623,7 @@ wire::FleetStatus MeshCoordinator::Status(Time now, const std::string& product) 
   status.set_store_awaits(refill_.Awaited());
   status.set_store_behind(!status.store_awaits().empty());
   learning_.Describe(now, status);
+  price_moves_.Describe(now, status);
   return status;
 }
 

@@ -267,6 +267,8 @@ void Calls::Respond(Time now, Inquiry& call, wire::Message&& message) {
                                response.provisional());
   if (!response.provisional() && (!response.has_refusal() || !call.refused_before))
     parts_.tally.OnResponse(call.product, response, now - call.arrived, deadline());
+  if (response.answer().has_explanation())
+    response.mutable_answer()->mutable_explanation()->set_gateway_ms(Millis(now - call.arrived));
   response.set_product_deadline_us(call.told_deadline.count());
   parts_.streams.Respond(now, call.caller, !call.baseline, std::move(message));
 }

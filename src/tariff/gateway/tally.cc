@@ -73,7 +73,10 @@ void Tally::OnFallback(ProductId product) {
 void Tally::OnResponse(ProductId product, const v1::RankResponse& response, Duration took,
                        Duration deadline) {
   all_.Add(response, took, deadline);
-  if (Product* own = products_.Find(product)) own->account.Add(response, took, own->deadline);
+  Product* own = products_.Find(product);
+  if (own == nullptr) return;
+  own->account.Add(response, took, own->deadline);
+  if (response.has_answer()) own->latencies.Add(took);
 }
 
 void Tally::Flush(Time now, const Snapshot& snapshot, ModelOf model_of, wire::GatewayReport& report) {
@@ -128,6 +131,10 @@ void Tally::Collect(MetricSink& sink) const {
   by_product("tariff_gateway_product_errors_total", "The product's malformed requests.", &Totals::errors);
   by_product("tariff_gateway_product_fallbacks_total", "Requests for which the product's value model failed.",
              &Totals::fallbacks);
+  products_.ForEach([&](const Product& product, const Pipeline& pipeline) {
+    product.latencies.Collect(sink, "tariff_gateway_latency_seconds",
+                              "From a request's arrival to its final answer.", pipeline.name());
+  });
 }
 
 }  // namespace tariff

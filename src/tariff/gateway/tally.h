@@ -6,6 +6,7 @@
 #include "absl/functional/function_ref.h"
 #include "tariff/economy/rota.h"
 #include "tariff/gateway/region_moves.h"
+#include "tariff/mesh/latencies.h"
 #include "tariff/mesh/role.h"
 
 namespace tariff {
@@ -59,6 +60,7 @@ class Tally {
     Account account{};
     Time reported_at;
     uint64_t reported_model = 0;
+    Latencies latencies{};
   };
 
   Account all_;

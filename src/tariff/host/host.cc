@@ -16,6 +16,7 @@
 #include "tariff/host/sublease.h"
 #include "tariff/mesh/candidates.h"
 #include "tariff/mesh/cause.h"
+#include "tariff/mesh/latencies.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -210,6 +211,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   std::string error_;
   Time error_at_ = kLongAgo;
   uint64_t answers_ = 0;
+  ByProduct<Latencies> latencies_;
   uint64_t refusals_ = 0;
   uint64_t cancels_ = 0;
 };
@@ -256,6 +258,9 @@ void HostRole::OnVersion(Time now) {
 void HostRole::Apply(Time now) {
   const Snapshot& state = *snapshot();
   const std::vector<std::string> scorers(self().scorers().begin(), self().scorers().end());
+  latencies_.Adopt(
+      snapshot()->pipelines(), [](const PipelinePtr&) { return Latencies(); },
+      [](Latencies&, const PipelinePtr&) {});
   shelf_.Adopt(now, state, config_.hardware, Inventory::Parse(scorers).value_or(Inventory()));
   rhythm_ = Rhythm::For(state.deadline());
   scheduler_.SetTerms(now, state.deadline(), shelf_.shortest_deadline(),
@@ -386,7 +391,14 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
   answer.set_host(self().name());
   answer.set_version(Number(job.snapshot().version()));
   answer.set_price(job.fixed() ? 0 : job.cleared().amount);
-  if (answer.has_explanation()) answer.mutable_explanation()->set_host_price(answer.price());
+  if (answer.has_explanation()) {
+    v1::Explanation& explanation = *answer.mutable_explanation();
+    explanation.set_host_price(answer.price());
+    explanation.set_host_ms(Millis(now - job.arrived()));
+    explanation.set_lane_ms(Millis(job.spent()));
+  }
+  if (Latencies* latencies = provisional ? nullptr : latencies_.Find(job.pipeline().product()))
+    latencies->Add(now - job.arrived());
   answers_ += provisional ? 0 : 1;
   Reply(now, job, std::move(message));
 }
@@ -477,6 +489,10 @@ void HostRole::Collect(MetricSink& sink) const {
   sink.Counter(kSpend, "Lane time granted.", Seconds(totals.baseline_spend), {{"work", "baseline"}});
   sink.Counter(kSpend, "Lane time granted.", Seconds(totals.optional_spend), {{"work", "optional"}});
   sink.Counter("tariff_host_answers_total", "Final answers.", count(answers_));
+  latencies_.ForEach([&](const Latencies& latencies, const Pipeline& pipeline) {
+    latencies.Collect(sink, "tariff_host_latency_seconds", "From reading a request to its final answer.",
+                      pipeline.name());
+  });
   sink.Counter("tariff_host_refusals_total", "Baselines handed back to the matcher.", count(refusals_));
   sink.Counter("tariff_host_cancels_total", "Requests stopped because nobody awaits them.", count(cancels_));
   sink.Counter("tariff_host_cuts_total", "Times that a request's planned depth was lowered.",

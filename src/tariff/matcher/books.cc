@@ -37,7 +37,8 @@ void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> region) {
                    .answers_by_depth = std::vector<uint32_t>(pipeline->catalog().depth_count())};
   };
   accounts_.Adopt(snapshot->pipelines(), open, [&](Account& account, const PipelinePtr& pipeline) {
-    if (std::exchange(account.pipeline, pipeline)->id() != pipeline->id()) account = open(pipeline);
+    if (std::exchange(account.pipeline, pipeline)->id() == pipeline->id()) return;
+    account.latencies = std::exchange(account, open(pipeline)).latencies;
   });
 }
 
@@ -105,9 +106,11 @@ v1::Explanation::Stop Books::WhyOnlyTheBaseline(const Order& order) const {
   return order.message.work().baseline_only() ? v1::Explanation::PRESSURE : v1::Explanation::DEADLINE;
 }
 
-void Books::Explain(const Order& order, v1::Answer& answer) const {
+void Books::Explain(Time now, const Order& order, v1::Answer& answer) const {
   const wire::Work& work = order.message.work();
   v1::Explanation& explanation = *answer.mutable_explanation();
+  explanation.set_matcher_ms(Millis(now - order.started));
+  explanation.set_earlier_ms(Millis(order.matched_at - order.started));
   if (work.has_fixed_depth() && work.fixed_depth() == kBaseline)
     explanation.set_stop(WhyOnlyTheBaseline(order));
   if (order.trade.match.lacks_the_best && explanation.stop() == v1::Explanation::DEEPEST)
@@ -130,9 +133,10 @@ void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
       account != nullptr && account->pipeline->id() == order.layout ? &account->pipeline->catalog() : nullptr;
   if (order.trade.shadow_depth && catalog != nullptr)
     answer.set_shadow_depth(catalog->depths()[*order.trade.shadow_depth].name);
-  if (answer.has_explanation()) Explain(order, answer);
+  if (answer.has_explanation()) Explain(now, order, answer);
   answered_at_ = now;
   if (!reply.provisional()) ++answers_;
+  if (!reply.provisional() && account != nullptr) account->latencies.Add(now - order.started);
   if (const auto depth =
           catalog != nullptr && !reply.provisional() ? DepthOf(*catalog, reply) : std::nullopt) {
     ++account->answers_by_depth[*depth];
@@ -229,6 +233,10 @@ void Books::Collect(MetricSink& sink) const {
   sink.Counter("tariff_matcher_answers_total", "Final answers.", static_cast<double>(answers_));
   sink.Counter("tariff_matcher_refusals_total", "Requests handed back to a gateway.",
                static_cast<double>(refusals_));
+  accounts_.ForEach([&](const Account& account, const Pipeline& pipeline) {
+    account.latencies.Collect(sink, "tariff_matcher_latency_seconds",
+                              "From reading a request to its final answer.", pipeline.name());
+  });
 }
 
 }  // namespace tariff

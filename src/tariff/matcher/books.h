@@ -7,6 +7,7 @@
 #include "tariff/learn/mean_gains.h"
 #include "tariff/matcher/matcher.h"
 #include "tariff/matcher/order.h"
+#include "tariff/mesh/latencies.h"
 #include "tariff/mesh/silence.h"
 #include "tariff/policy/demand_recorder.h"
 #include "tariff/policy/recall.h"
@@ -53,10 +54,12 @@ class Books {
     std::vector<uint32_t> answers_by_depth{};
     double worth = 0;
     Duration lane_time{};
+    // Since the start.
+    Latencies latencies{};
   };
 
   v1::Explanation::Stop WhyOnlyTheBaseline(const Order& order) const;
-  void Explain(const Order& order, v1::Answer& answer) const;
+  void Explain(Time now, const Order& order, v1::Answer& answer) const;
   // Given too little time for a trial, or for a trip to another region.
   bool Brief(const Order& order) const;
   bool Hopeless(Time now, const Catalog& catalog, const Order& order, std::span<const PoolView> pools,

@@ -118,20 +118,23 @@ wire::HostReport::State Roster::StateOf(Time now, const Member& member) {
 void Roster::NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, wire::CellReport& report) {
   report.set_all_hosts(now >= rolled_at_ + kRollPeriod);
   if (report.all_hosts()) rolled_at_ = now;
-  const auto name = [&](const std::string& host, wire::HostReport::State state, Version version) {
-    if (!report.all_hosts() && (state == wire::HostReport::SERVING || state == wire::HostReport::RESTING))
+  const auto name = [&](const std::string& host, wire::HostReport::State state, Version version,
+                        float slower = 0) {
+    if (!report.all_hosts() && slower == 0 &&
+        (state == wire::HostReport::SERVING || state == wire::HostReport::RESTING))
       return;
     wire::HostReport& entry = *report.add_hosts();
     entry.set_name(host);
     entry.set_state(state);
     entry.set_version(Number(version));
+    entry.set_slower(slower);
   };
   for (int index = static_cast<int>(pools_.size()) - 1; index >= 0; --index) {
     wire::CellReport::Pool& pool = *report.mutable_pools(index);
     for (const Member& member : pools_[index].hosts) {
       if (!member.own) continue;
       name(member.peer->hello.name(), is_ahead(*member.peer) ? wire::HostReport::AHEAD : StateOf(now, member),
-           member.peer->version);
+           member.peer->version, member.slowness.Outlying());
       const bool usable = !member.attendance.Silent(now) && !member.drained && !Unable(now, member);
       pool.set_usable_hosts(pool.usable_hosts() + (usable ? 1 : 0));
     }

@@ -35,4 +35,9 @@ void Slowness::Observe(Duration period, const HostView& host, const Speeds& pool
   slow_ = behind_ > (slow_ ? kSlowUntil : kSlowFrom);
 }
 
+float Slowness::Outlying() const {
+  const float times = slow_ ? std::exp(behind_) : 0;
+  return times >= 2 ? times : 0;
+}
+
 }  // namespace tariff

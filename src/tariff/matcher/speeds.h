@@ -18,6 +18,8 @@ class Slowness {
  public:
   void Observe(Duration period, const HostView& host, const Speeds& pool);
   bool slow() const { return slow_; }
+  // How many times slower it is, if an operator should hear of that, or else 0.
+  float Outlying() const;
 
  private:
   // A running mean of the logarithm of how many times slower it is.

@@ -62,8 +62,16 @@ class Network {
 class MetricSink {
  public:
   using Labels = std::initializer_list<std::pair<std::string_view, std::string_view>>;
+  struct Buckets {
+    std::span<const int32_t> bounds_us;
+    // One more than the bounds.
+    std::span<const uint64_t> counts;
+    Duration sum;
+  };
 
   virtual ~MetricSink() = default;
+  virtual void Histogram(std::string_view /*name*/, std::string_view /*help*/, const Buckets& /*buckets*/,
+                         Labels /*labels*/) {}
   virtual void Counter(std::string_view name, std::string_view help, double total, Labels labels = {}) = 0;
   virtual void Gauge(std::string_view name, std::string_view help, double value, Labels labels = {}) = 0;
 };

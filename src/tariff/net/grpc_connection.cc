@@ -350,6 +350,7 @@ void GrpcConnection::Accept(int32_t id) {
   call.encoding_ = ParseGrpcEncoding(headers_.encoding);
   Account(call);
   call.arrived_ = stream_->arrived();
+  if (!headers_.traceparent.empty()) call.traceparent_ = headers_.traceparent;
   if (timeout) call.deadline_ = call.arrived_ + *timeout;
   if (!known) return call.Finish(absl::UnimplementedError("no method " + headers_.path));
   if (!timeout && !headers_.timeout.empty())

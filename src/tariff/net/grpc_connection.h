@@ -62,6 +62,7 @@ class GrpcCall {
 
   // At a server: when the client gives up, by its grpc-timeout.
   Time deadline() const { return deadline_; }
+  const std::string& traceparent() const { return traceparent_; }
   // At a server, in OnStart and OnMessage: the earliest that the call or the message can have begun to
   // arrive.
   Time arrived() const { return arrived_; }
@@ -77,6 +78,7 @@ class GrpcCall {
   GrpcConnection* connection_ = nullptr;
   int32_t id_ = 0;
   Time deadline_ = kNever;
+  std::string traceparent_;
   Time arrived_;
   Time completed_;
   Deframer deframer_{0};

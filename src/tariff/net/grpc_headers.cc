@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <charconv>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 
 namespace tariff {
 namespace {
 
+constexpr size_t kMaxTraceparentBytes = 256;
 constexpr int64_t kMaxTimeoutValue = 99'999'999;
 // Clients limit the size of trailers.
 constexpr size_t kMaxMessageBytes = 1024;
@@ -23,7 +25,8 @@ std::optional<int64_t> ParseDigits(std::string_view text, int base = 10) {
 }  // namespace
 
 void GrpcHeaders::Clear() {
-  for (std::string* text : {&path, &http_status, &timeout, &encoding, &grpc_status, &grpc_message}) {
+  for (std::string* text :
+       {&path, &http_status, &timeout, &encoding, &grpc_status, &grpc_message, &traceparent}) {
     text->capacity() > kMaxMessageBytes ? std::string().swap(*text) : text->clear();
   }
   is_post = is_grpc = false;
@@ -38,6 +41,11 @@ void GrpcHeaders::Note(std::string_view name, std::string_view value) {
   if (name == "grpc-encoding") encoding = value;
   if (name == "grpc-status") grpc_status = value;
   if (name == "grpc-message") grpc_message = value;
+  // W3C has a malformed one ignored. The ranker's library judges the rest, so this only keeps it short, and
+  // text.
+  if (name == "traceparent" && value.size() <= kMaxTraceparentBytes &&
+      std::ranges::all_of(value, absl::ascii_isgraph))
+    traceparent = value;
 }
 
 std::optional<Duration> ParseGrpcTimeout(std::string_view text) {

@@ -23,6 +23,7 @@ struct GrpcHeaders {
   std::string http_status;
   std::string grpc_status;
   std::string grpc_message;
+  std::string traceparent;
   bool is_post = false;
   bool is_grpc = false;
 };

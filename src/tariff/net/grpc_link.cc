@@ -71,6 +71,8 @@ class ServedCall : public Link, public GrpcCall, public std::enable_shared_from_
       v1::RankRequest& request = *message.mutable_call();
       request.set_time_left_us(request.has_time_left_us() ? std::min(left, request.time_left_us()) : left);
     }
+    if (!traceparent().empty() && message.call().traceparent().empty())
+      message.mutable_call()->set_traceparent(traceparent());
     if (open_) board_.Deliver(now, id_, std::move(message));
   }
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <ctime>
 #include <fstream>
 
@@ -31,6 +32,16 @@ void Scrape::Gauge(std::string_view name, std::string_view help, double value, L
   Add(name, help, prometheus::MetricType::Gauge, labels).gauge.value = value;
 }
 
+void Scrape::Histogram(std::string_view name, std::string_view help, const Buckets& buckets, Labels labels) {
+  auto& histogram = Add(name, help, prometheus::MetricType::Histogram, labels).histogram;
+  histogram.sample_sum = Seconds(buckets.sum);
+  for (size_t at = 0; at < buckets.counts.size(); ++at) {
+    histogram.sample_count += buckets.counts[at];
+    histogram.bucket.push_back(
+        {histogram.sample_count, at < buckets.bounds_us.size() ? buckets.bounds_us[at] / 1e6 : HUGE_VAL});
+  }
+}
+
 void Scrape::Merge(const Scrape& other, int thread) {
   for (const prometheus::MetricFamily& family : other.families_) {
     std::vector<prometheus::ClientMetric>& own = FamilyOf(family.name, family.help, family.type).metric;
@@ -40,6 +51,10 @@ void Scrape::Merge(const Scrape& other, int thread) {
       } else if (const auto same = std::ranges::find(own, metric.label, &prometheus::ClientMetric::label);
                  same != own.end()) {
         same->counter.value += metric.counter.value;
+        same->histogram.sample_count += metric.histogram.sample_count;
+        same->histogram.sample_sum += metric.histogram.sample_sum;
+        for (size_t at = 0; at < metric.histogram.bucket.size(); ++at)
+          same->histogram.bucket[at].cumulative_count += metric.histogram.bucket[at].cumulative_count;
       } else {
         own.push_back(metric);
       }

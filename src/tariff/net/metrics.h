@@ -16,8 +16,10 @@ class Scrape final : public MetricSink {
 
   void Counter(std::string_view name, std::string_view help, double total, Labels labels) override;
   void Gauge(std::string_view name, std::string_view help, double value, Labels labels) override;
-  // Takes in the figures of another thread of the process. Its counters are added to these, and its gauges
-  // get the label `thread`.
+  void Histogram(std::string_view name, std::string_view help, const Buckets& buckets,
+                 Labels labels) override;
+  // Takes in the figures of another thread of the process. Its counters and histograms are added to these,
+  // and its gauges get the label `thread`.
   void Merge(const Scrape& other, int thread);
   std::string Text() const;
 

@@ -97,6 +97,7 @@ void DecisionLog::Write(const Decision& decision) {
                                  {"price", answer.price()},
                                  {"explored", study.has_explored_depth()},
                                  {"blind", decision.work.blind()}};
+  if (!request.traceparent().empty()) line["traceparent"] = request.traceparent();
   if (answer.has_quality()) line["quality"] = answer.quality();
   if (answer.measured().has_baseline_quality())
     line["baseline_quality"] = answer.measured().baseline_quality();

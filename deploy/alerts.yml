@@ -19,6 +19,9 @@ groups:
       - record: region:tariff_region_gateways_lost:min
         expr: >-
           min by (region) (label_replace(tariff_region_gateways_lost, "region", "$1", "exported_region", "(.+)"))
+      - record: region:tariff_region_live_matchers:max
+        expr: >-
+          max by (region) (label_replace(tariff_region_live_matchers, "region", "$1", "exported_region", "(.+)"))
       - record: region_class:tariff_class_live_hosts:max
         expr: >-
           max by (region, class) (label_replace(
@@ -152,6 +155,13 @@ groups:
         annotations:
           summary: "The store member {{ $labels.member }} serves no coordinator."
           runbook: docs/runbook.md#tariffstorememberdown
+      - alert: TariffOneMatcherLeft
+        expr: region:tariff_region_live_matchers:max == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.region }} has only one matcher."
+          runbook: docs/runbook.md#tariffonematcherleft
       - alert: TariffLaggards
         expr: min(tariff_fleet_laggards) > 0
         for: 30m

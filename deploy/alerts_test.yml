@@ -10,6 +10,8 @@ tests:
       - {series: 'tariff_fleet_reaches_store{instance="b"}', values: 0x90}
       - {series: 'tariff_store_member_up{instance="a", member="m"}', values: 1x90}
       - {series: 'tariff_store_member_up{instance="b", member="m"}', values: 0x90}
+      - {series: 'tariff_region_live_matchers{instance="a", region="east"}', values: 2x90}
+      - {series: 'tariff_region_live_matchers{instance="b", region="east"}', values: 1x90}
       - {series: 'tariff_fleet_laggards{instance="a"}', values: 0x90}
       - {series: 'tariff_fleet_laggards{instance="b"}', values: 9x90}
       - {series: 'tariff_fleet_change_version{instance="a"}', values: 7x90}
@@ -46,6 +48,7 @@ tests:
       - {series: tariff_store_behind, values: 1x90}
       - {series: 'tariff_store_member_up{member="m"}', values: 0x90}
       - {series: tariff_fleet_laggards, values: 1x90}
+      - {series: 'tariff_region_live_matchers{region="east"}', values: 1x90}
       - {series: tariff_fleet_change_version, values: 7x90}
       - {series: 'tariff_region_version{region="east"}', values: 6x90}
       - {series: 'tariff_region_version{region="west"}', values: 7x90}
@@ -74,6 +77,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="TariffRefusing", region="east"}', value: 1}
           - {labels: '{alertname="TariffRegionOverBudget", region="east"}', value: 1}
+          - {labels: '{alertname="TariffOneMatcherLeft", region="east"}', value: 1}
           - {labels: '{alertname="TariffFleetOverBudget"}', value: 1}
           - {labels: '{alertname="TariffGatewaysMissing", region="west"}', value: 1}
           - {labels: '{alertname="TariffHostsMissing", region="east"}', value: 1}

@@ -66,7 +66,7 @@ void AddGateway(CLI::App& app, const lab::Parts& parts) {
   const auto flags = std::make_shared<Flags>();
   flags->make = std::cref(parts.gateway);
   CLI::App& command =
-      AddRole(app, "gateway", "Serve the public API, and route requests to cells", Kind::kRouter,
+      AddRole(app, "gateway", "Serve the public API, and route requests to matchers", Kind::kRouter,
               [flags](Node& node, const NodeOptions&) {
                 if (flags->model == "none") return RunGateway(node, *flags, nullptr);
                 fennel::ValueModel model(flags->noise);
@@ -99,7 +99,7 @@ void AddMatcher(CLI::App& app, const lab::Parts& parts) {
       ->check(Utf8Text());
   command.add_option("--cell", flags->role.cell, "A label to drain it by, or its cell in the policy")
       ->check(Utf8Text());
-  command.add_option("--seat", flags->role.seat, "0 for the cell's owner, 1 for its standby")
+  command.add_option("--seat", flags->role.seat, "Which of that cell's two addresses is its own")
       ->check(CLI::Range(0, 1))
       ->needs("--cell")
       ->each([flags](const std::string&) { flags->seated = true; });

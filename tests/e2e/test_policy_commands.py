@@ -226,15 +226,18 @@ def test_without_the_store_nothing_changes_and_status_says_why(fleet):
 
 def test_a_change_that_cannot_reach_a_region_is_shown_as_only_stored(fleet):
     matchers = fleet.find("matcher", "west")
-    for matcher in matchers:
-        matcher.send_signal(signal.SIGSTOP)
+    # A gateway that runs would hand them the change before any work.
+    routers = matchers + fleet.find("gateway", "west")
+    await_status(fleet, lambda status: status["health"] == "IDLE", "every node to be heard")
+    for router in routers:
+        router.send_signal(signal.SIGSTOP)
     try:
         result = fleet.tariff("budget", 0.5, "--wait", "--wait-timeout", 4, "--json", check=False)
         status = await_status(fleet, lambda status: region_of(status, "east")["in_force"], "east to follow")
         text = fleet.tariff("status").stdout
     finally:
-        for matcher in matchers:
-            matcher.send_signal(signal.SIGCONT)
+        for router in routers:
+            router.send_signal(signal.SIGCONT)
     assert result.returncode == 6 and f"west ({matchers[0].name} is silent" in result.stderr
     assert status["change"]["version"] == json.loads(result.stdout)["version"]
     assert not status["in_force"] and "NOT YET IN FORCE in west" in text

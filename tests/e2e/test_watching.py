@@ -73,9 +73,9 @@ def test_every_roles_metrics_are_well_formed(shared_fleet):
 
 
 def test_status_names_the_laggards(shared_fleet):
-    nodes = [shared_fleet.nodes[name] for name in ("west/gen2/1", "east-0-matcher-1", "central-gateway-0")]
-    expected = {"west/gen2/1", "east-0-matcher-1", "central/gateway/0"}
-    await_status(shared_fleet, lambda status: not status["laggards"], "a whole fleet")
+    nodes = [shared_fleet.nodes[name] for name in ("west/gen2/1", "central-gateway-0")]
+    expected = {"west/gen2/1", "central/gateway/0"}
+    await_status(shared_fleet, lambda status: status["health"] == "IDLE", "a whole fleet")
     for node in nodes:
         node.send_signal(signal.SIGSTOP)
     try:

@@ -19,7 +19,7 @@ void CollectClass(const std::string& region, const Status::HardwareClass& hardwa
   sink.Gauge("tariff_class_allowance_lanes", "The live hosts' allowances.", hardware.allowance(), labels);
   sink.Gauge("tariff_class_spend_lanes", "Lanes kept busy.", hardware.spend(), labels);
   if (!hardware.has_cell_price()) return;
-  sink.Gauge("tariff_class_cell_price", "The cells' mean price.", hardware.cell_price(), labels);
+  sink.Gauge("tariff_class_cell_price", "The matchers' mean price.", hardware.cell_price(), labels);
   sink.Gauge("tariff_class_backlog_seconds", "Mean work planned on a working host.",
              hardware.backlog_ms() / 1e3, labels);
 }
@@ -54,8 +54,9 @@ void CollectRegion(const Status::Region& region, MetricSink& sink) {
              region.silent_gateways() > 0 && !region.has_traffic(), labels);
   sink.Gauge("tariff_region_silent_gateways", "Gateways that do not report, and that traffic leaves out.",
              region.silent_gateways(), labels);
+  sink.Gauge("tariff_region_live_matchers", "Matchers that report.", region.live_matchers(), labels);
   sink.Gauge("tariff_region_budget_lanes", "The region's budget.", region.budget(), labels);
-  sink.Gauge("tariff_region_stranded_lanes", "Budget that silent hosts hold.", region.stranded(), labels);
+  sink.Gauge("tariff_region_stranded_lanes", "Budget that silent matchers hold.", region.stranded(), labels);
   if (region.has_pressure()) {
     sink.Gauge("tariff_region_pressure", "Shortage of Tariff's own processor time; above 1, it refuses.",
                region.pressure(), labels);

@@ -43,6 +43,7 @@ class Surveyor {
     for (int region = 0; region < policy_.regions_size(); ++region) AddMissingGateways(region);
     for (const CellHeard& matcher : view_.matchers) AddMatcher(matcher);
     AddUnheardMatchers();
+    AddEmptySeats();
     for (const auto& gateway : view_.gateways) AddGateway(gateway);
     AwaitFrozenModel();
     while (!ahead_.empty()) {
@@ -147,6 +148,27 @@ class Surveyor {
     for (RegionSurvey& region : regions_) {
       if (!region.heard || view_.listened < kReportLife / 2)
         region.in_force = std::min(region.in_force, oldest_gateway_);
+    }
+  }
+
+  // Cells say how many matchers a region should have.
+  void AddEmptySeats() {
+    std::vector<int> missing;
+    missing.reserve(regions_.size());
+    for (const RegionSurvey& region : regions_)
+      missing.push_back(-region.live_matchers - region.silent_matchers);
+    for (const auto& cell : policy_.cells())
+      missing[snapshot_.FindRegion(cell.region()).value_or(0)] += cell.matchers_size();
+    std::set<std::string> known = silent_matchers_;
+    for (const CellHeard& matcher : view_.matchers) known.insert(matcher.report->matcher());
+    for (const auto& cell : policy_.cells()) {
+      const int index = snapshot_.FindRegion(cell.region()).value_or(0);
+      for (int seat = 0; seat < cell.matchers_size() && missing[index] > 0; ++seat) {
+        const std::string name = absl::StrCat(cell.name(), "/matcher/", seat);
+        if (known.contains(name)) continue;
+        --missing[index];
+        NameIfLagging(index, name, false, 0);
+      }
     }
   }
 

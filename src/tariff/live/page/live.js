@@ -109,7 +109,7 @@ function budgetUsed(recent) {
 function drawGaps(status, history) {
   /** @param {(sample: Status) => boolean} hides @param {string} what */
   const ever = (hides, what) => (hides(status) ? `without ${what}` : history.some(hides) ? `at times without ${what}` : "");
-  for (const id of ["spend-gaps", "price-gaps"]) fill(id, ever(hidesHosts, "silent cells"));
+  for (const id of ["spend-gaps", "price-gaps"]) fill(id, ever(hidesHosts, "silent matchers"));
   fill("latency-gaps", ever(hidesTraffic, "silent gateways"));
   fill("flow-gaps", hidesTraffic(status) ? "without silent gateways" : "");
   fill("depth-gaps", status.regions.some((region) => region.silent_matchers > 0) ? "without silent matchers" : "");

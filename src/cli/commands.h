@@ -21,6 +21,7 @@ void AddRankAndExplain(CLI::App& app);
 void AddPolicy(CLI::App& app);
 void AddOverrides(CLI::App& app);
 void AddModel(CLI::App& app);
+void AddStage(CLI::App& app);
 void AddFit(CLI::App& lab);
 void AddHost(CLI::App& app);
 void AddRoles(CLI::App& app);

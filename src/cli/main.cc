@@ -44,6 +44,7 @@ int main(int argc, char** argv) {
   tariff::cli::AddStatus(app);
   tariff::cli::AddRankAndExplain(app);
   tariff::cli::AddPolicy(app);
+  tariff::cli::AddStage(app);
   tariff::cli::AddOverrides(app);
   tariff::cli::AddModel(app);
   tariff::cli::AddCerts(app);

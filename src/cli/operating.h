@@ -24,6 +24,9 @@ using ChangeMaker =
     std::function<absl::StatusOr<wire::ChangeRequest>(const Operator& fleet, const wire::State& current)>;
 void OnChange(CLI::App& command, ChangeMaker make);
 
+// The change that applies the fleet's file, or a product's.
+absl::StatusOr<wire::ChangeRequest> MakeApply(const std::string& file, bool exact);
+
 // Adds --product. The result is empty unless that is given.
 std::shared_ptr<const std::string> AddProductFlag(
     CLI::App& command, const std::string& help = "Of this product, and not of `default`");

@@ -7,10 +7,12 @@
 #include "cli/commands.h"
 #include "cli/operating.h"
 #include "tariff/admin/change.h"
+#include "tariff/admin/diff.h"
 #include "tariff/admin/history.h"
 #include "tariff/admin/product_change.h"
 #include "tariff/admin/releases.h"
 #include "tariff/admin/response.h"
+#include "tariff/admin/stage_change.h"
 #include "tariff/admin/text.h"
 #include "tariff/policy/budgets.h"
 #include "tariff/policy/file/policy_file.h"
@@ -51,19 +53,12 @@ CLI::Option* AddVersion(CLI::App& command, const std::string& name, Flags& flags
       ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""));
 }
 
-absl::StatusOr<wire::ChangeRequest> MakeApply(const Flags& flags) {
-  absl::StatusOr<PolicyPart> part = LoadPolicyPart(flags.file);
-  if (!part.ok()) return part.status();
-  wire::ChangeRequest request;
-  if (auto* table = std::get_if<wire::Policy::Product>(&*part)) {
-    request.set_product(table->name());
-    *request.mutable_apply_product()->mutable_table() = std::move(*table);
-    request.mutable_apply_product()->set_exact(flags.exact);
-  } else {
-    *request.mutable_apply()->mutable_policy() = std::get<wire::Policy>(*std::move(part));
-    request.mutable_apply()->set_exact(flags.exact);
-  }
-  return request;
+// The rollout under way that an undo would mean: that of `product`, or else the one that the last change
+// moved.
+std::optional<wire::Policy::Product> StagedLast(const wire::State& current, const std::string& product) {
+  const std::optional<std::string> name = product.empty() ? StagedProduct(current.change()) : product;
+  std::optional<wire::Policy::Product> table = name ? TableOf(current.policy(), *name) : std::nullopt;
+  return table && IsUnderWay(table->rollout()) ? table : std::nullopt;
 }
 
 absl::Status CheckStored(std::optional<uint64_t> version, const wire::State& current) {
@@ -141,7 +136,7 @@ void AddShow(CLI::App& policy, const FlagsPtr& flags) {
 }
 
 absl::Status Compare(const Flags& flags, const Connector& connect, const Printer& print) {
-  const absl::StatusOr<wire::ChangeRequest> request = MakeApply(flags);
+  const absl::StatusOr<wire::ChangeRequest> request = MakeApply(flags.file, flags.exact);
   if (!request.ok()) return request.status();
   absl::StatusOr<wire::Policy> base;
   std::string base_name = flags.base_file;
@@ -185,8 +180,9 @@ void AddApply(CLI::App& policy, const FlagsPtr& flags) {
   CLI::App& command = *policy.add_subcommand("apply", "Store a policy file as a new version");
   AddFile(command, *flags);
   AddExact(command, *flags);
-  OnChange(command,
-           [flags](const Operator& /*fleet*/, const wire::State& /*current*/) { return MakeApply(*flags); });
+  OnChange(command, [flags](const Operator& /*fleet*/, const wire::State& /*current*/) {
+    return MakeApply(flags->file, flags->exact);
+  });
   command.footer("Example: tariff policy apply fleet.toml --if-version 41 --wait -m 'add the huge model'");
 }
 
@@ -223,6 +219,8 @@ void AddRollback(CLI::App& policy, const FlagsPtr& flags) {
            [flags, product](const Operator& fleet,
                             const wire::State& current) -> absl::StatusOr<wire::ChangeRequest> {
              if (absl::Status stored = CheckStored(flags->version, current); !stored.ok()) return stored;
+             if (const auto staged = StagedLast(current, *product); staged && !flags->version)
+               return MakeMove(*staged, wire::Rollout::ABORTED);
              if (!product->empty()) {
                return fleet.MakeProductRollback(
                    *product, flags->version ? std::optional(Version{*flags->version}) : std::nullopt,
@@ -249,6 +247,21 @@ void AddRestore(CLI::App& policy, const FlagsPtr& flags) {
 }
 
 }  // namespace
+
+absl::StatusOr<wire::ChangeRequest> MakeApply(const std::string& file, bool exact) {
+  absl::StatusOr<PolicyPart> part = LoadPolicyPart(file);
+  if (!part.ok()) return part.status();
+  wire::ChangeRequest request;
+  if (auto* table = std::get_if<wire::Policy::Product>(&*part)) {
+    request.set_product(table->name());
+    *request.mutable_apply_product()->mutable_table() = std::move(*table);
+    request.mutable_apply_product()->set_exact(exact);
+  } else {
+    *request.mutable_apply()->mutable_policy() = std::get<wire::Policy>(*std::move(part));
+    request.mutable_apply()->set_exact(exact);
+  }
+  return request;
+}
 
 void AddPolicy(CLI::App& app) {
   CLI::App& policy =

@@ -1,1 +1,1 @@
-tariff_library(tariff_admin tariff_mesh absl::time)
+tariff_library(tariff_admin tariff_mesh tariff_stage absl::time)

@@ -9,6 +9,7 @@
 #include "tariff/admin/budgets.h"
 #include "tariff/admin/diff.h"
 #include "tariff/admin/product_change.h"
+#include "tariff/admin/stage_change.h"
 #include "tariff/policy/floors.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/products.h"
@@ -139,10 +140,26 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
       return absl::OkStatus();
     case Request::kStage:
     case Request::kMoveStage:
+      return absl::InvalidArgumentError("a staged change cannot hold another");
     case Request::EDIT_NOT_SET:
       break;
   }
   return absl::InvalidArgumentError("the request holds no change that this release knows");
+}
+
+absl::Status EditWithRollouts(const Request& request, const Policy& old, Policy& policy, Names& kept) {
+  if (request.has_move_stage()) return MoveStage(request, policy);
+  if (!request.has_stage()) {
+    absl::Status edited = EditUnchecked(request, old, policy, kept);
+    if (edited.ok()) CarryRollouts(old, policy);
+    return edited;
+  }
+  Policy wanted = old;
+  absl::Status status;
+  if (request.stage().has_change()) status = EditUnchecked(request.stage().change(), old, wanted, kept);
+  if (status.ok()) CarryRollouts(old, wanted);
+  if (status.ok()) status = ValidatePolicy(wanted);
+  return status.ok() ? StartStage(request, wanted, policy) : status;
 }
 
 absl::Status CheckRequest(const wire::State& current, const Request& request) {
@@ -213,7 +230,7 @@ void Remember(uint64_t id, uint64_t version, wire::Change& change) {
 absl::StatusOr<wire::ChangeResult> Edit(const Request& request, Policy& policy) {
   wire::ChangeResult result;
   Policy next = policy;
-  absl::Status status = EditUnchecked(request, policy, next, *result.mutable_kept());
+  absl::Status status = EditWithRollouts(request, policy, next, *result.mutable_kept());
   if (status.ok()) status = ValidatePolicy(next);
   if (const auto fault = status.ok() && !FindEmptyBudget(policy) ? FindEmptyBudget(next) : std::nullopt)
     status = absl::InvalidArgumentError(fault->Text());
@@ -238,6 +255,8 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   absl::StatusOr<wire::ChangeResult> result = Edit(request, proposal.policy.emplace(current.policy()));
   if (!result.ok()) return result.status();
   if (absl::Status held = ListFreedFloors(request, current.state(), *result); !held.ok()) return held;
+  if (absl::Status spared = CheckSparesRollouts(request, current.policy(), *proposal.policy); !spared.ok())
+    return spared;
   if (absl::Status safe = CheckBudgets(request, current.state()); !safe.ok()) return safe;
 
   const uint64_t version = Number(current.version()) + 1;

@@ -2,9 +2,13 @@
 
 #include <map>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "tariff/admin/stage_text.h"
+#include "tariff/economy/arms.h"
 #include "tariff/policy/named.h"
+#include "tariff/policy/products.h"
 #include "tariff/policy/settings.h"
 #include "tariff/policy/utf8.h"
 
@@ -48,12 +52,27 @@ void DiffOrder(const std::string& table, const List& before, const List& after,
   if (was != is) out.push_back(MakeDifference("the order of " + table, was, is));
 }
 
+std::string StagePath(const std::string& product) { return "stage." + FormatKey(product); }
+
+void DiffRollouts(const wire::Policy& before, const wire::Policy& after, std::vector<wire::Difference>& out) {
+  for (const wire::Policy::Product& table : Tables(after)) {
+    if (!table.has_rollout()) continue;
+    const wire::Rollout& is = table.rollout();
+    const wire::Rollout was = TableOf(before, table.name()).value_or(wire::Policy::Product()).rollout();
+    if ((was.id() == is.id() && was.step() == is.step()) || (!IsUnderWay(was) && !IsUnderWay(is))) continue;
+    out.push_back(IsUnderWay(was)
+                      ? MakeDifference(StagePath(table.name()), DescribeStep(was), DescribeStep(is))
+                      : MakeDifference(StagePath(table.name()), "", DescribeStep(is) + ": " + is.summary()));
+  }
+}
+
 }  // namespace
 
 std::vector<wire::Difference> Diff(const wire::Policy& before, const wire::Policy& after) {
   std::map<std::string, std::string> old;
   for (Setting& line : Lines(before)) old.emplace(line.Path(), std::move(line.value));
   std::vector<wire::Difference> differences;
+  DiffRollouts(before, after, differences);
   for (const Setting& line : Lines(after)) {
     const auto was = old.extract(line.Path());
     if (was && was.mapped() == line.value) continue;
@@ -70,6 +89,13 @@ std::vector<wire::Difference> Diff(const wire::Policy& before, const wire::Polic
     DiffOrder(table + ".depths", was->depths(), product.depths(), differences);
   }
   return differences;
+}
+
+std::optional<std::string> StagedProduct(const wire::Change& change) {
+  for (const std::string& product : change.products()) {
+    if (absl::StrContains(change.summary(), " " + StagePath(product) + " = ")) return product;
+  }
+  return std::nullopt;
 }
 
 std::string Describe(const wire::Difference& difference) {

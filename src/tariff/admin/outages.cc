@@ -7,6 +7,7 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
+#include "tariff/admin/stage_change.h"
 #include "tariff/admin/text.h"
 #include "tariff/economy/inventory.h"
 #include "tariff/economy/pipelines.h"
@@ -79,6 +80,14 @@ absl::Status CheckNoOutage(const Policy& before, const Policy& after, const wire
   const Pipelines next(after, &old);
   for (const PipelinePtr& pipeline : next.all()) {
     const PipelinePtr& was = old.WithId(pipeline->product());
+    if (was && pipeline->staged() && !was->staged()) {
+      const Arm& arm = pipeline->arm(true);
+      if (arm.on_trial && NoHostHolds(status, arm.catalog, arm.fixed_depth.value_or(kBaseline)))
+        return Outage("no running host has the scorers of " + pipeline->table().rollout().trial_depth() +
+                      ".");
+      const absl::StatusOr<Policy> promoted = Promoted(after, pipeline->name());
+      return promoted.ok() ? CheckNoOutage(before, *promoted, status, shortfalls) : promoted.status();
+    }
     if (!was || !WhyUnserved(before, *was, status).empty()) continue;
     if (const std::string why = WhyUnserved(after, *pipeline, status); !why.empty())
       return Outage(

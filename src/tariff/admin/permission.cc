@@ -14,9 +14,14 @@ absl::Status MayAsk(const Credential& caller, const wire::AdminRequest& request)
   const wire::ChangeRequest& change = request.change();
   const std::string own = caller.name.substr(0, caller.name.find('/'));
   // Not a removal, which would shed the weight and the share that operators have set.
-  const bool of_a_table =
-      change.has_apply_product() || change.has_disabled() || change.has_pin() || change.has_freeze();
-  if (of_a_table && IsName(own) && ProductName(change.product()) == own) return absl::OkStatus();
+  const auto of_own_table = [&](const wire::ChangeRequest& edit) {
+    return (edit.has_apply_product() || edit.has_disabled() || edit.has_pin() || edit.has_freeze() ||
+            edit.has_move_stage()) &&
+           ProductName(edit.product()) == own;
+  };
+  const bool stages_own =
+      change.has_stage() && ProductName(change.product()) == own && of_own_table(change.stage().change());
+  if (IsName(own) && (of_own_table(change) || stages_own)) return absl::OkStatus();
   return absl::PermissionDeniedError(
       absl::StrCat("the certificate of ", caller.name,
                    " may change only the scorers, depths, deadline, pin and learning of the product ", own));

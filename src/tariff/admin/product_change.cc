@@ -32,16 +32,6 @@ void KeepOnly(google::protobuf::Map<std::string, double>& speeds,
     speed = known(speed->first) ? std::next(speed) : speeds.erase(speed);
 }
 
-// A team's edit must not fail for a line in the fleet's file.
-void DropUnusedSpeeds(Policy& policy) {
-  absl::flat_hash_set<std::string> scorers;
-  for (const Policy::Product& table : Tables(policy)) {
-    for (const auto& scorer : table.scorers()) scorers.insert(scorer.name());
-  }
-  for (auto& hardware : *policy.mutable_classes())
-    KeepOnly(*hardware.mutable_speed(), [&](const std::string& scorer) { return scorers.contains(scorer); });
-}
-
 // A pin on a depth that is gone fails validation.
 void KeepOverrides(const Policy::Product& old, Policy::Product& table, Names& kept) {
   const std::string whose = table.name() == kDefaultProduct ? "" : " of " + table.name();
@@ -114,6 +104,16 @@ absl::Status Override(const Request& request, std::vector<Policy::Product>& tabl
 }
 
 }  // namespace
+
+// A team's edit must not fail for a line in the fleet's file.
+void DropUnusedSpeeds(Policy& policy) {
+  absl::flat_hash_set<std::string> scorers;
+  for (const Policy::Product& table : Tables(policy)) {
+    for (const auto& scorer : table.scorers()) scorers.insert(scorer.name());
+  }
+  for (auto& hardware : *policy.mutable_classes())
+    KeepOnly(*hardware.mutable_speed(), [&](const std::string& scorer) { return scorers.contains(scorer); });
+}
 
 absl::StatusOr<Policy::Product> FindProduct(const Policy& policy, const std::string& name) {
   if (std::optional<Policy::Product> table = TableOf(policy, name)) return *std::move(table);

@@ -21,6 +21,9 @@ absl::Status EditProducts(const wire::ChangeRequest& request, wire::Policy& poli
 void KeepProducts(const wire::Policy& old, wire::Policy& policy,
                   google::protobuf::RepeatedPtrField<std::string>& kept);
 
+// Removes the classes' speeds for scorers that no product has.
+void DropUnusedSpeeds(wire::Policy& policy);
+
 // Removes the pin and the freeze.
 void ClearOverrides(wire::Policy::Product& table);
 

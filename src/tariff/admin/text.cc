@@ -15,6 +15,7 @@
 #include "tariff/admin/figures.h"
 #include "tariff/admin/learning_text.h"
 #include "tariff/admin/product_text.h"
+#include "tariff/admin/stage_text.h"
 #include "tariff/policy/settings.h"
 
 namespace tariff {
@@ -134,6 +135,7 @@ std::string Heading(const Status& status) {
           {"Stranded", Lanes(region.stranded()) + " lanes, which silent hosts in " + region.name() +
                            " may be spending; if they have stopped for good, `tariff retire` frees that"});
   }
+  std::ranges::move(RolloutRows(status), std::back_inserter(rows));
   if (status.products_size() > 1 && !status.product().empty())
     rows.push_back(
         {"Product", status.product() + ", for the model, pin and scorers below; --product shows another's"});

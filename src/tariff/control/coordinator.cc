@@ -26,6 +26,7 @@
 #include "tariff/control/report_batch.h"
 #include "tariff/control/report_book.h"
 #include "tariff/control/routers_ahead.h"
+#include "tariff/control/stage_watch.h"
 #include "tariff/control/store_link.h"
 #include "tariff/mesh/mesh_role.h"
 
@@ -191,6 +192,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   }
   void Restore(Time now, LinkId link, const std::string& author, const wire::AdminRequest& request);
   void Govern(Time now);
+  void MoveRollouts(Time now);
   std::optional<wire::State> Replan(Time now, const Election::Hearing& hearing);
   void Publish(Time now, wire::State next, const Election::Hearing& hearing);
   bool HearsPlanner(Time now) const { return colleagues_.HearsPlanner(now); }
@@ -233,6 +235,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   DemandTracker demand_;
   Planner planner_{config_.learning};
   EndedDrains drains_;
+  StageWatch stages_;
   ReportBatch unshared_;
   wire::Control only_planner_has_;
   absl::flat_hash_set<size_t> filed_;
@@ -354,6 +357,7 @@ bool MeshCoordinator::File(Time now, const wire::GatewayReport& report) {
       store_.Disowns(Version{report.version()}, report.mark()))
     return false;
   reports_.Add(now, report);
+  stages_.OnReport(now, report);
   return true;
 }
 
@@ -452,6 +456,7 @@ void MeshCoordinator::OnVersion(Time now) {
   const uint64_t change = snapshot()->state().change().version();
   if (std::exchange(change_version_, change) != change) changed_at_ = now;
   if (changed_at_ == now && ChangeMayIdleLanes(now)) tick_at_ = now;
+  stages_.Adopt(snapshot());
   quorum_.OnVersion(now);
   leasing_.Tick(now);
   if (IsPlan(snapshot()->state())) desk_.OnVersion(now);
@@ -564,6 +569,7 @@ void MeshCoordinator::Govern(Time now) {
     next.set_challenge(next.version());
     return Write(now, version(), std::move(next));
   }
+  if (IsPlanner() && !desk_.changing()) MoveRollouts(now);
   if (!IsPlanner() || (ChangeUnderWay(now) && now - unopposed_at_ < kLongestYield)) return;
   std::optional<wire::State> next = now < warm_at_ ? std::nullopt : Replan(now, hearing);
   if (auto caps = leasing_.ProposeFloors(now, next.has_value())) {
@@ -571,6 +577,15 @@ void MeshCoordinator::Govern(Time now) {
     *next->mutable_caps() = *std::move(caps);
   }
   if (next) Publish(now, *std::move(next), hearing);
+}
+
+void MeshCoordinator::MoveRollouts(Time now) {
+  std::optional<wire::ChangeRequest> move = stages_.Decide(now);
+  if (!move) return;
+  move->set_unix_ms(config_.unix_ms ? config_.unix_ms() : snapshot()->state().change().unix_ms());
+  wire::AdminRequest request;
+  *request.mutable_change() = *std::move(move);
+  desk_.OnRequest(now, LinkId{}, {Credential::Kind::kOperator, kStageAuthor}, request);
 }
 
 std::optional<wire::State> MeshCoordinator::Replan(Time now, const Election::Hearing& hearing) {
@@ -624,6 +639,7 @@ wire::FleetStatus MeshCoordinator::Status(Time now, const std::string& product) 
   status.set_store_behind(!status.store_awaits().empty());
   learning_.Describe(now, status);
   price_moves_.Describe(now, status);
+  stages_.Describe(status);
   return status;
 }
 

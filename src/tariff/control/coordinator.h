@@ -25,6 +25,8 @@ struct CoordinatorConfig {
   // Becomes the fleet's identity if the store has none. Not 0, and random wherever two fleets could meet.
   uint64_t new_fleet = 1;
   uint64_t seed = 0;
+  // The time of day, only for the history's entries of the changes that it makes itself.
+  std::function<int64_t()> unix_ms{};
   // How the learner's rounds and the planner's large solutions run. A daemon gives them threads.
   std::launch learning = std::launch::deferred;
 };

@@ -36,6 +36,7 @@ wire::Policy::Product TopLevelProduct(const wire::Policy& policy) {
   product.set_pinned_depth(policy.pinned_depth());
   product.set_shadow(policy.shadow());
   if (policy.has_learning()) *product.mutable_learning() = policy.learning();
+  if (policy.has_rollout()) *product.mutable_rollout() = policy.rollout();
   return product;
 }
 
@@ -83,6 +84,25 @@ Catalog Catalog::With(std::span<const Depth> more) const {
   extended.CountWork();
   extended.LinkParents();
   return extended;
+}
+
+Catalog Catalog::As(const Catalog& other) const {
+  const auto same_stage = [&](const Stage& own, const Stage& others) {
+    return own.items == others.items && scorers_[own.scorer].name == other.scorers_[others.scorer].name;
+  };
+  Catalog seen = *this;
+  seen.enabled_ = 0;
+  for (int index = 0; index < depth_count(); ++index) {
+    Depth& depth = seen.depths_[index];
+    depth.name.clear();
+    for (int twin = 0; twin < other.depth_count(); ++twin) {
+      if (!std::ranges::equal(depth.stages, other.depths_[twin].stages, same_stage)) continue;
+      depth.name = other.depths_[twin].name;
+      depth.blind_gain = other.depths_[twin].blind_gain;
+      if (Has(other.enabled_, twin)) seen.enabled_ |= DepthSet{1} << index;
+    }
+  }
+  return seen;
 }
 
 void Catalog::CountWork() {

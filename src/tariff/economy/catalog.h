@@ -80,6 +80,9 @@ class Catalog {
   // Every depth, each after its parent.
   const std::vector<int>& parents_first() const { return parents_first_; }
 
+  // A copy in which each depth has the name, the stated gain and the state of the one with the same stages in
+  // `other`. One that `other` lacks has no name, and is not enabled.
+  Catalog As(const Catalog& other) const;
   // A copy with one more depth, the last, which adds `stage` to `parent`. There is room for both.
   Catalog Extended(int parent, Stage stage) const;
   // A copy with these depths after its own, for which there is room. They are not enabled.

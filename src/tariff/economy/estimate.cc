@@ -14,6 +14,14 @@ void MakeBlind(const Catalog& catalog, wire::Work& work) {
   for (const Scorer& scorer : catalog.scorers()) work.add_item_cost_us(scorer.item_cost_us);
 }
 
+void OfferOnly(const Catalog& catalog, DepthSet offered, wire::Work& work) {
+  if (~offered == 0 || work.gain_size() != catalog.depth_count()) return;
+  for (const int depth : catalog.parents_first()) {
+    if (!Has(offered, depth)) work.set_gain(depth, work.gain(catalog.depths()[depth].parent));
+  }
+  work.mutable_study()->set_partial(true);
+}
+
 void Conform(const Catalog& catalog, wire::Work& work) {
   if (!(work.value() >= 0 && work.value() <= 2 * kMaxValue)) work.set_value(0);
   bool sound = work.layout() == catalog.layout() && work.gain_size() == catalog.depth_count() &&

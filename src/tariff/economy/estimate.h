@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tariff/economy/catalog.h"
+#include "tariff/economy/pipeline.h"
 #include "tariff/wire/link.pb.h"
 
 namespace tariff {
@@ -16,6 +16,15 @@ inline constexpr size_t kMaxSurfaceBytes = 64;
 
 // Gives `work` the policy's mean gains and costs in place of an estimate.
 void MakeBlind(const Catalog& catalog, wire::Work& work);
+
+// Gives each depth that is not `offered` its parent's gain, so that it is never bought or answered at.
+void OfferOnly(const Catalog& catalog, DepthSet offered, wire::Work& work);
+// Under a rollout, offers only the depths of the work's arm. The work follows the pipeline's layout.
+inline void KeepToArm(const Pipeline& pipeline, wire::Work& work) {
+  if (!pipeline.staged()) return;
+  const DepthSet own = pipeline.arm(work.study().candidate()).catalog.enabled();
+  OfferOnly(pipeline.catalog(), own | ~pipeline.catalog().enabled(), work);
+}
 
 // Makes `work` blind unless its estimate is sound and follows this catalog, and brings its costs within
 // bounds.

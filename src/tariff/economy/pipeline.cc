@@ -1,5 +1,6 @@
 #include "tariff/economy/pipeline.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "tariff/economy/stable_hash.h"
@@ -13,8 +14,12 @@ float ValueOr(const google::protobuf::Map<std::string, double>& numbers, const s
   return found == numbers.end() ? otherwise : static_cast<float>(found->second);
 }
 
-Duration DeadlineOf(const wire::Policy::Product& table, const wire::Policy& fleet) {
-  return FromMillis(table.has_deadline_ms() ? table.deadline_ms() : fleet.deadline_ms());
+Duration DeadlineOf(const wire::Policy::Product& table, const wire::Policy& fleet, bool candidate = false) {
+  const wire::Rollout& rollout = table.rollout();
+  const wire::Policy::Product& own = candidate ? rollout.candidate() : table;
+  if (own.has_deadline_ms()) return FromMillis(own.deadline_ms());
+  return FromMillis(candidate && rollout.has_fleet_deadline_ms() ? rollout.fleet_deadline_ms()
+                                                                 : fleet.deadline_ms());
 }
 
 float WeightOf(const wire::Policy::Product& table, const wire::Policy& fleet) {
@@ -38,20 +43,36 @@ ProductId IdOfProduct(std::string_view name) {
   return ProductId{hash};
 }
 
-Pipeline::Pipeline(std::shared_ptr<const wire::Policy::Product> table, const wire::Policy& fleet)
-    : table_(std::move(table)),
+Pipeline::Pipeline(const std::shared_ptr<const wire::Policy::Product>& table, const wire::Policy& fleet)
+    : Pipeline(table, JointTable(*table), fleet) {}
+
+Pipeline::Pipeline(const std::shared_ptr<const wire::Policy::Product>& table,
+                   const wire::Policy::Product& joint, const wire::Policy& fleet)
+    : table_(table),
       product_(IdOfProduct(table_->name())),
-      catalog_(*table_),
+      catalog_(joint),
       deadline_(DeadlineOf(*table_, fleet)),
       weight_(WeightOf(*table_, fleet)),
-      pinned_depth_(catalog_.FindDepth(table_->pinned_depth())),
-      speeds_(SpeedsOf(*table_, fleet)) {}
+      pinned_depth_(catalog_.FindDepth(joint.pinned_depth())),
+      speeds_(SpeedsOf(joint, fleet)) {
+  const wire::Rollout& rollout = table_->rollout();
+  if (!IsUnderWay(rollout)) return;
+  for (const bool candidate : {false, true}) {
+    const wire::Policy::Product& own = candidate ? rollout.candidate() : *table_;
+    Arm arm{catalog_.As(Catalog(own)), DeadlineOf(*table_, fleet, candidate), std::nullopt,
+            candidate && IsTrial(rollout)};
+    const std::string& fixed = arm.on_trial ? rollout.trial_depth() : own.pinned_depth();
+    if (!fixed.empty() && !pinned_depth_) arm.fixed_depth = arm.catalog.FindDepth(fixed);
+    deadline_ = std::max(deadline_, arm.deadline);
+    arms_.push_back(std::move(arm));
+  }
+}
 
 Pipeline::Pipeline(const wire::Policy& policy)
     : Pipeline(std::make_shared<wire::Policy::Product>(TopLevelProduct(policy)), policy) {}
 
 bool Pipeline::HoldsUnder(const wire::Policy& fleet) const {
-  return deadline_ == DeadlineOf(*table_, fleet) && weight_ == WeightOf(*table_, fleet) &&
+  return !staged() && deadline_ == DeadlineOf(*table_, fleet) && weight_ == WeightOf(*table_, fleet) &&
          speeds_ == SpeedsOf(*table_, fleet);
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "tariff/economy/arms.h"
 #include "tariff/economy/catalog.h"
 #include "tariff/economy/splits.h"
 
@@ -20,7 +21,7 @@ ProductId IdOfProduct(std::string_view name);
 class Pipeline {
  public:
   // The policy has passed validation.
-  Pipeline(std::shared_ptr<const wire::Policy::Product> table, const wire::Policy& fleet);
+  Pipeline(const std::shared_ptr<const wire::Policy::Product>& table, const wire::Policy& fleet);
   // That of the policy's top level.
   explicit Pipeline(const wire::Policy& policy);
 
@@ -45,12 +46,19 @@ class Pipeline {
   // Multiplies a request's value, to turn the product's unit of quality into the fleet's.
   float weight() const { return weight_; }
 
+  // Whether a rollout is under way. The catalog, deadline and pin above are then those of both arms together.
+  bool staged() const { return !arms_.empty(); }
+  const Arm& arm(bool candidate) const { return arms_[candidate ? 1 : 0]; }
+
   // The stated speed of the policy's class at that position.
   float Speed(int hardware, int scorer) const { return speeds_[hardware * catalog_.scorer_count() + scorer]; }
   // The geometric mean over the scorers.
   float MeanSpeed(int hardware) const;
 
  private:
+  Pipeline(const std::shared_ptr<const wire::Policy::Product>& table, const wire::Policy::Product& joint,
+           const wire::Policy& fleet);
+
   std::shared_ptr<const wire::Policy::Product> table_;
   ProductId product_;
   Catalog catalog_;
@@ -59,6 +67,7 @@ class Pipeline {
   float weight_;
   std::optional<int> pinned_depth_;
   std::vector<float> speeds_;
+  std::vector<Arm> arms_;
 };
 
 using PipelinePtr = std::shared_ptr<const Pipeline>;

@@ -32,6 +32,11 @@ class Pipelines {
   const PipelinePtr& WithId(ProductId product) const { return At(by_id_, product); }
   const PipelinePtr& WithLayout(uint64_t layout) const { return At(by_layout_, layout); }
   Duration shortest_deadline() const { return shortest_deadline_; }
+  // Whether gateways must know which matcher has which pool: there are several products, or a model is on
+  // trial.
+  bool by_pools() const {
+    return all_.size() > 1 || (all_.front()->staged() && all_.front()->arm(true).on_trial);
+  }
 
  private:
   template <class Key>

@@ -73,11 +73,30 @@ Peer* Calls::ByPlan(Time now, Inquiry& call, const CellMap::Timing& time) {
   return map.Pick(parts_.router.Route(now, work, usable, map.lost()), time, call.rank, key);
 }
 
+Peer* Calls::ForTrial(Time now, Inquiry& call, const Pipeline& pipeline) {
+  const wire::Work& work = call.message.work();
+  if (!pipeline.arm(work.study().candidate()).on_trial || !call.attempts.empty() || work.retry())
+    return nullptr;
+  CellMap& map = cells(now);
+  const CellMap::Timing time{call.due - now, dispatcher_.RhythmOf(call),
+                             map.HoldersOf(call.product, /*trial=*/true)};
+  // The baseline comes first, so there must be time to get one elsewhere.
+  if (time.product == nullptr || map.serving(time.product) == 0 ||
+      map.Nearest(time.product) >
+          std::max(PlannedReach(dispatcher_.DeadlineOf(call), time.left - call.margin), time.rhythm.pulse))
+    return nullptr;
+  Peer* holder = ByPlan(now, call, time);
+  return holder != nullptr && Admits(now, call, holder->region) && map.Roomy(*holder, time) ? holder
+                                                                                            : nullptr;
+}
+
 Upstream* Calls::Choose(Time now, OpenRequest& request) {
   auto& call = static_cast<Inquiry&>(request);
   if (!home_ || call.reason == v1::Refusal::OVER_SHARE || DeniesCopy(now, call)) return nullptr;
-  if (!parts_.mesh.PipelineFor(*call.message.mutable_work())) return nullptr;
+  const PipelinePtr& pipeline = parts_.mesh.PipelineFor(*call.message.mutable_work());
+  if (!pipeline) return nullptr;
   call.message.mutable_work()->set_entry_region(*home_);
+  if (Peer* holder = pipeline->staged() ? ForTrial(now, call, *pipeline) : nullptr) return holder;
   const Duration time_left = call.due - now;
   const Duration deadline = dispatcher_.DeadlineOf(call);
   CellMap& map = cells(now);
@@ -208,6 +227,7 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   if (dispatcher_.OnAnswer(now, matcher, reply.id(), reply.provisional()) == nullptr) return;
   wire::Message message;
   if (!reply.provisional()) {
+    call->lane_time = Duration(reply.lane_us());
     message.mutable_response()->set_allocated_answer(reply.release_answer());
     return Respond(now, static_cast<Inquiry&>(*dispatcher_.Close(*call)), std::move(message));
   }
@@ -269,6 +289,9 @@ void Calls::Respond(Time now, Inquiry& call, wire::Message&& message) {
     parts_.tally.OnResponse(call.product, response, now - call.arrived, deadline());
   if (response.answer().has_explanation())
     response.mutable_answer()->mutable_explanation()->set_gateway_ms(Millis(now - call.arrived));
+  if (call.message.work().study().step() != 0 && !response.provisional())
+    parts_.estimators.OnCounted(call.product, call.message.work(), response,
+                                {now - call.arrived, call.lane_time});
   response.set_product_deadline_us(call.told_deadline.count());
   parts_.streams.Respond(now, call.caller, !call.baseline, std::move(message));
 }

@@ -33,6 +33,8 @@ struct Inquiry : OpenRequest {
   bool ranked = false;
   // Of the latest attempt. Negative without one, or if the policy no longer has it.
   int region = -1;
+  // As its final reply states it.
+  Duration lane_time{};
   // What to say if nothing better comes in time.
   std::unique_ptr<v1::Answer> baseline;
 };
@@ -99,6 +101,9 @@ class Calls final : private Dispatcher::Hop {
 
   // The cell that the plan's shares name, or null if no region is near enough.
   Peer* ByPlan(Time now, Inquiry& call, const CellMap::Timing& time);
+  // For a first attempt: a cell that has room and the model on trial, if the call is in a trial and there is
+  // one.
+  Peer* ForTrial(Time now, Inquiry& call, const Pipeline& pipeline);
   bool Admits(Time now, const Inquiry& call, int region) const {
     return call.rank >= pressures_.at(region).Shed(now);
   }

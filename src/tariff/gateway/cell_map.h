@@ -66,7 +66,7 @@ class CellMap {
   bool Feeds(const Peer& matcher) const { return !holders_.needed() || holders_.Feeds(matcher); }
   // It narrows the queries that take it to the matchers that have the product, until the map next changes.
   // Null narrows nothing.
-  Holders::Product* HoldersOf(ProductId product) { return holders_.Of(product); }
+  Holders::Product* HoldersOf(ProductId product, bool trial = false) { return holders_.Of(product, trial); }
   RegionSet serving(const Holders::Product* product = nullptr) const {
     return product != nullptr ? Holders::Serving(*product) : serving_;
   }

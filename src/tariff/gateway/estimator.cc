@@ -62,26 +62,29 @@ absl::Status Check(const v1::RankRequest& request) {
   return absl::OkStatus();
 }
 
-// The first by name, of those that the catalog lacks.
-std::string UnknownName(const Catalog& catalog, const v1::Estimate& estimate) {
+// The first by name, of those that no arm has. Empty if there is none.
+std::string UnknownName(const Pipeline& pipeline, const v1::Estimate& estimate) {
+  const Catalog& catalog = pipeline.catalog();
+  const Catalog& candidate = pipeline.staged() ? pipeline.arm(true).catalog : catalog;
   std::vector<std::string> names;
   for (const auto& [name, quality] : estimate.quality()) {
-    if (!catalog.FindDepth(name)) names.push_back("the depth " + Quote(name));
+    if (!catalog.FindDepth(name) && !candidate.FindDepth(name)) names.push_back("the depth " + Quote(name));
   }
   for (const auto& [name, cost] : estimate.item_cost_us()) {
     if (!catalog.FindScorer(name)) names.push_back("the scorer " + Quote(name));
   }
-  return std::ranges::min(names);
+  return names.empty() ? "" : std::ranges::min(names);
 }
 
 }  // namespace
 
-void Estimator::Adopt(const SnapshotPtr& snapshot) {
+void Estimator::Adopt(const SnapshotPtr& snapshot, std::string_view region) {
   snapshot_ = snapshot;
   const PipelinePtr& pipeline = snapshot->pipelines().WithId(product_);
   const bool edited = std::exchange(pipeline_, pipeline) != pipeline;
   observer_.Adopt(snapshot, pipeline);
   experiments_.Adopt(*snapshot, pipeline);
+  split_.Adopt(pipeline, region);
   if (model_ != nullptr && (edited || !model_ready_)) {
     model_ready_ = Guarded([&] {
                      model_->Adopt(catalog());
@@ -97,7 +100,8 @@ void Estimator::Adopt(const SnapshotPtr& snapshot) {
 
 // A name that the policy lacks draws only a warning, or else removing a depth would fail every such caller.
 absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, wire::Work& work) {
-  const Catalog& catalog = pipeline_->catalog();
+  const Catalog& catalog =
+      pipeline_->staged() ? pipeline_->arm(work.study().candidate()).catalog : pipeline_->catalog();
   size_t known = 0;
   for (int depth = 0; depth < catalog.depth_count(); ++depth) {
     const auto found = estimate.quality().find(catalog.depths()[depth].name);
@@ -129,9 +133,9 @@ absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, wire::Work& wo
     item_cost_us_[scorer] = std::clamp(found->second, kLeastStatedCost, kMostStatedCost);
     stated_.set(scorer);
   }
-  if (known < estimate.quality().size() + estimate.item_cost_us().size()) {
+  if (known >= estimate.quality().size() + estimate.item_cost_us().size()) return absl::OkStatus();
+  if (const std::string name = UnknownName(*pipeline_, estimate); !name.empty()) {
     ++unknown_names_;
-    const std::string name = UnknownName(catalog, estimate);
     observer_.counts().set_unknown_name(name);
     work.mutable_study()->set_warning(absl::StrCat("the estimate names ", name, ", which the policy lacks"));
   }
@@ -221,15 +225,13 @@ void Estimator::Refine(wire::Work& work, float own_value, bool sound) {
   std::ranges::copy(gains, before.begin());
   learned_.Apply(catalog(), work.request(), own_value, supplied, gains,
                  std::span(work.mutable_item_cost_us()->mutable_data(), work.item_cost_us_size()));
-  for (const int depth : ~offered_ != 0 ? std::span(catalog().parents_first()) : std::span<const int>()) {
-    if (!Has(offered_, depth)) gains[depth] = gains[catalog().depths()[depth].parent];
-  }
-  if (~offered_ != 0) work.mutable_study()->set_partial(true);
+  OfferOnly(catalog(), offered_, work);
   observer_.Count(work, offered_);
   // With no model at all, the caller's value is the only guide there will be.
   if (model_ != nullptr && !sound) work.set_value(mean_value_);
 
-  experiments_.Assign(observer_.guidance(), offered_, mean_value_, work);
+  pipeline_->staged() ? AssignInArm(work)
+                      : experiments_.Assign(observer_.guidance(), offered_, mean_value_, work);
   if (work.study().judge() || observer_.Draw(work.study().has_explored_depth() || work.study().holdout())) {
     work.mutable_study()->set_measure(true);
   }
@@ -240,6 +242,31 @@ void Estimator::Refine(wire::Work& work, float own_value, bool sound) {
   if (!supplied) return;
   study.mutable_supplied_gain()->Add(before.begin(), before.begin() + std::ssize(gains));
   study.set_supplied_baseline(quality_[kBaseline]);
+}
+
+void Estimator::AssignInArm(wire::Work& work) {
+  const Catalog& own = pipeline_->arm(work.study().candidate()).catalog;
+  // A candidate must not seem better for stating higher qualities.
+  ByDepth common;
+  std::ranges::copy(work.gain(), common.begin());
+  const bool stated = work.blind() && own.states_quality() && !learned_.HasGains(false);
+  if (stated) std::ranges::transform(own.depths(), work.mutable_gain()->begin(), &Depth::blind_gain);
+  KeepToArm(*pipeline_, work);
+  experiments_.Assign(observer_.guidance(), offered_ & own.enabled(), mean_value_, work);
+  const uint32_t step = work.retry() ? 0 : split_.Enrol(work.request().user_id());
+  if (step == 0) return;
+  wire::Study& study = *work.mutable_study();
+  study.set_step(step);
+  if (stated || study.holdout() || study.has_explored_depth())
+    study.mutable_common_gain()->Add(common.begin(), common.begin() + work.gain_size());
+}
+
+void Estimator::NameAsCandidate(std::string& depth) const {
+  const std::optional<int> found = pipeline_->staged() ? catalog().FindDepth(depth) : std::nullopt;
+  if (found && Has(pipeline_->arm(true).catalog.enabled(), *found))
+    depth = pipeline_->arm(true).catalog.depths()[*found].name;
+  // The rollout has ended meanwhile.
+  if (depth.ends_with(kCandidateSuffix)) depth.resize(depth.size() - kCandidateSuffix.size());
 }
 
 void Estimator::Repeats::Add(const google::protobuf::RepeatedField<float>& estimate) {
@@ -258,6 +285,17 @@ void Estimator::Complete(const wire::Work& work, v1::Answer& answer) {
   if (!work.study().warning().empty()) answer.set_warning(work.study().warning());
   if (answer.has_explanation()) answer.mutable_explanation()->set_product(pipeline_->name());
   observer_.Complete(work, answer);
+  const bool candidate = work.study().candidate();
+  if (pipeline_->staged() && pipeline_->arm(candidate).fixed_depth &&
+      answer.explanation().stop() == v1::Explanation::EXPLORED)
+    answer.mutable_explanation()->set_stop(pipeline_->arm(candidate).on_trial ? v1::Explanation::TRIAL
+                                                                              : v1::Explanation::PINNED);
+  if (!candidate) return;
+  answer.set_staged(true);
+  NameAsCandidate(*answer.mutable_depth());
+  if (!answer.has_explanation()) return;
+  for (v1::Explanation::Step& step : *answer.mutable_explanation()->mutable_steps())
+    NameAsCandidate(*step.mutable_depth());
 }
 
 void Estimator::OnGuidance(Time now, wire::Guidance guidance) {

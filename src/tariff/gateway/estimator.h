@@ -5,6 +5,7 @@
 #include "tariff/economy/value_model.h"
 #include "tariff/gateway/experiments.h"
 #include "tariff/gateway/observer.h"
+#include "tariff/gateway/split.h"
 #include "tariff/learn/model.h"
 
 namespace tariff {
@@ -28,11 +29,13 @@ class Estimator {
       : product_(product),
         model_(model),
         observer_(Random::Mix(seed)),
-        experiments_(Random::Mix(seed + Random::kGolden)) {}
+        experiments_(Random::Mix(seed + Random::kGolden)),
+        split_(Random::Mix(seed + 2 * Random::kGolden)) {}
 
-  // The snapshot has its product.
-  void Adopt(const SnapshotPtr& snapshot);
-  // Fills in the estimate of `work.request()`. An error says why the request is malformed.
+  // The snapshot has its product. `region` is the gateway's.
+  void Adopt(const SnapshotPtr& snapshot, std::string_view region = {});
+  // Fills in the estimate of `work.request()`. Its study says which arm it is in. An error says why the
+  // request is malformed.
   absl::Status Estimate(wire::Work& work, std::string_view caller = {});
   // Whether the model failed on the work that was last estimated. Without a model, or with one that leaves
   // the qualities alone, blind work is no fault.
@@ -44,6 +47,7 @@ class Estimator {
   // The origin of the learned model that it holds.
   uint64_t model() const { return observer_.model().origin(); }
   Observer& observer() { return observer_; }
+  Split& split() { return split_; }
 
   void OnGuidance(Time now, wire::Guidance guidance);
   // A few times a second.
@@ -67,6 +71,9 @@ class Estimator {
   void FillBlind(wire::Work& work) const;
   // Applies the learned model, and any experiment. A `sound` estimate that is blind has only costs.
   void Refine(wire::Work& work, float own_value, bool sound);
+  // Under a rollout, in place of the experiments alone: keeps the request to its arm, and has it counted.
+  void AssignInArm(wire::Work& work);
+  void NameAsCandidate(std::string& depth) const;
   void LayOutModel();
 
   ProductId product_;
@@ -88,6 +95,7 @@ class Estimator {
   SourceMeans means_;
   Observer observer_;
   Experiments experiments_;
+  Split split_;
   LearnedModel learned_;
   Repeats gain_repeats_;
   Repeats cost_repeats_;

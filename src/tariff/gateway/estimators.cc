@@ -43,7 +43,7 @@ Estimators::Product Estimators::Make(const Pipeline& pipeline) {
   return {std::move(own), Estimator(model, seed_ + SaltOf(pipeline.product()), pipeline.product())};
 }
 
-void Estimators::Adopt(const SnapshotPtr& snapshot) {
+void Estimators::Adopt(const SnapshotPtr& snapshot, std::string_view region) {
   snapshot_ = snapshot;
   products_.ForEach([&](Product& product, const Pipeline& pipeline) {
     if (!snapshot->pipelines().WithId(pipeline.product())) product.estimator.AddTo(former_);
@@ -51,7 +51,7 @@ void Estimators::Adopt(const SnapshotPtr& snapshot) {
   products_.Adopt(
       snapshot->pipelines(), [&](const PipelinePtr& pipeline) { return Make(*pipeline); },
       [](Product&, const PipelinePtr&) {});
-  products_.ForEach([&](Product& product, const Pipeline&) { product.estimator.Adopt(snapshot); });
+  products_.ForEach([&](Product& product, const Pipeline&) { product.estimator.Adopt(snapshot, region); });
 }
 
 uint64_t Estimators::ModelOf(ProductId product) const {
@@ -65,13 +65,26 @@ void Estimators::OnAnswer(ProductId product, const wire::Work& work, v1::Answer&
   provisional ? found->estimator.Complete(work, answer) : found->estimator.OnAnswer(work, answer);
 }
 
+void Estimators::OnCounted(ProductId product, const wire::Work& work, const v1::RankResponse& response,
+                           Split::Taken taken) {
+  if (Product* found = products_.Find(product))
+    found->estimator.split().OnResponse(work, OwnValue(*snapshot_, work.request()), response, taken);
+}
+
+void Estimators::FlushArms(Time now, wire::GatewayReport& report) {
+  products_.ForEach([&](Product& product, const Pipeline&) { product.estimator.split().Flush(now, report); });
+}
+
 absl::Status Estimators::Report(const v1::Outcomes::Outcome& outcome) {
   absl::StatusOr<wire::Sample> sample = ReadReceipt(outcome.receipt());
   if (!sample.ok()) return sample.status();
   const PipelinePtr& pipeline = snapshot_->pipelines().WithLayout(sample->layout());
   if (!pipeline) return OutdatedSample();
   sample->set_quality(outcome.quality());
-  return Of(pipeline->product()).observer().Report(*sample);
+  Estimator& estimator = Of(pipeline->product());
+  absl::Status taken = estimator.observer().Report(*sample);
+  if (taken.ok()) estimator.split().OnOutcome(*sample);
+  return taken;
 }
 
 v1::Reported Estimators::Report(const v1::Outcomes& report) {

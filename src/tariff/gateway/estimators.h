@@ -15,13 +15,18 @@ class Estimators {
   // `model` is that of `default`, and makes the others'. It may be null.
   Estimators(ValueModel* model, uint64_t seed) : model_(model), seed_(seed) {}
 
-  void Adopt(const SnapshotPtr& snapshot);
+  // `region` is the gateway's.
+  void Adopt(const SnapshotPtr& snapshot, std::string_view region = {});
   // The last snapshot has the product.
   Estimator& Of(ProductId product) { return products_.Find(product)->estimator; }
   // The origin of the learned model that it holds for the product, or 0.
   uint64_t ModelOf(ProductId product) const;
   // Completes an answer for its caller, and learns from a final one. The product may have gone.
   void OnAnswer(ProductId product, const wire::Work& work, v1::Answer& answer, bool provisional);
+  // For work that a rollout counts, after OnAnswer.
+  void OnCounted(ProductId product, const wire::Work& work, const v1::RankResponse& response,
+                 Split::Taken taken);
+  void FlushArms(Time now, wire::GatewayReport& report);
   // One report may hold the outcomes of any products.
   v1::Reported Report(const v1::Outcomes& report);
 

@@ -1,6 +1,7 @@
 #include "tariff/gateway/experiments.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numeric>
 #include <utility>
@@ -15,6 +16,8 @@ namespace {
 // The holdout and judged requests bid this many times the mean value, and the floor, so that no price that
 // others pay stops them.
 constexpr float kHighBid = 100;
+// A request of almost no value gets a little more, so that its gain stays within bounds.
+constexpr float kMostGainFactor = 1000 * kHighBid;
 // After this many cuts a depth's explorers bid twice the price, and twice that for each further `kDoubling`.
 constexpr float kPatience = 8;
 constexpr float kDoubling = 4;
@@ -79,12 +82,13 @@ void Experiments::Assign(const wire::Guidance& guidance, DepthSet offered, float
   if (pipeline_->pinned_depth()) return;
   const float high_bid = std::min<float>(kHighBid * mean_value, kMaxValue);
   offered &= pipeline_->catalog().enabled();
+  if (pipeline_->staged() && Fix(pipeline_->arm(work.study().candidate()), guidance, offered, high_bid, work))
+    return;
   if (holdout_depth_ && !Has(offered, *holdout_depth_)) {
     work.mutable_study()->set_outside_holdout(true);
   } else if (holdout_depth_) {
-    const uint64_t user = work.request().user_id();
-    const uint64_t draw = user != 0 ? Random::Mix(user ^ holdout_salt_) : random_.Next();
-    if (Random::ToUnit(draw) < pipeline_->learning().holdout_share()) {
+    if (PlaceOfUser(work.request().user_id(), holdout_salt_, random_) <
+        pipeline_->learning().holdout_share()) {
       work.mutable_study()->set_holdout(true);
       work.set_value(high_bid);
       return Steer(*holdout_depth_, offered, guidance.least_gain(), floor_ * kHighBid, work);
@@ -97,6 +101,28 @@ void Experiments::Assign(const wire::Guidance& guidance, DepthSet offered, float
   work.set_value(judging_cost_ ? high_bid : std::max(work.value(), mean_value));
   const auto depth = static_cast<int>(work.study().explored_depth());
   Steer(depth, offered, guidance.least_gain(), judging_cost_ ? floor_ * kHighBid : RaisedBid(depth), work);
+}
+
+// The bid is in the gain, so that both arms are still refused and shed by their own values.
+bool Experiments::Fix(const Arm& arm, const wire::Guidance& guidance, DepthSet offered, float high_bid,
+                      wire::Work& work) const {
+  if (!arm.fixed_depth) return false;
+  work.mutable_study()->set_outside_holdout(true);
+  // Only a pin overrides a caller's estimate.
+  if (arm.on_trial && !Has(offered, *arm.fixed_depth)) return true;
+  std::array<float, kMaxDepths> own{};
+  if (arm.on_trial) std::ranges::copy(work.gain(), own.begin());
+  const float bid = high_bid > 0 ? std::max(high_bid, kHighBid * work.value()) : kHighBid;
+  work.set_value(std::max(work.value(), bid / kMostGainFactor));
+  work.mutable_study()->set_explored_depth(*arm.fixed_depth);
+  Steer(*arm.fixed_depth, arm.on_trial ? offered : arm.catalog.enabled(), guidance.least_gain(), floor_,
+        work);
+  // Where the model on trial cannot be had, the request buys what it would have.
+  for (int depth = 0; depth < work.gain_size(); ++depth) {
+    const bool steered = !arm.on_trial || depth == arm.fixed_depth;
+    work.set_gain(depth, steered ? std::min(work.gain(depth) * bid / work.value(), kMaxQuality) : own[depth]);
+  }
+  return true;
 }
 
 bool Experiments::Explore(const wire::Guidance& guidance, DepthSet offered, wire::Work& work) {

@@ -7,9 +7,9 @@
 
 namespace tariff {
 
-// Takes a few requests' depth out of the market's hands: the holdout's, those that explore and those to be
-// judged. It does so by rewriting their estimate, so prices still count their cost, and budgets and deadlines
-// bind them as any other.
+// Takes a few requests' depth out of the market's hands: the holdout's, a trial's, those that explore and
+// those to be judged. It does so by rewriting their estimate, so prices still count their cost, and budgets
+// and deadlines bind them as any other.
 class Experiments {
  public:
   explicit Experiments(uint64_t seed) : random_(seed) {}
@@ -21,7 +21,9 @@ class Experiments {
   uint64_t explored() const { return explored_; }
 
  private:
-  // Returns whether it has picked the request.
+  // Each returns whether it has picked the request.
+  bool Fix(const Arm& arm, const wire::Guidance& guidance, DepthSet offered, float high_bid,
+           wire::Work& work) const;
   bool Explore(const wire::Guidance& guidance, DepthSet offered, wire::Work& work);
   // By depth.
   float JudgedShare(const wire::Guidance& guidance) const;

@@ -138,7 +138,7 @@ void Gateway::OnVersion(Time now) {
   deadline_ = snapshot()->deadline();
   streams_.SetDeadline(deadline_);
   calls_.Adopt(snapshot());
-  estimators_.Adopt(snapshot());
+  estimators_.Adopt(snapshot(), config_.region);
   tally_.Adopt(now, snapshot()->pipelines());
   if (!home_) return Announce(now);
   router_->Adopt(now, snapshot(), *home_);
@@ -240,7 +240,11 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   if (request->has_report() && snapshot() && !stopping)
     return reports_.Add(now, addressee, std::move(*request->mutable_report()));
   const Pipeline* pipeline = snapshot() ? snapshot()->pipelines().Named(request->product()).get() : nullptr;
-  const Duration deadline = pipeline != nullptr ? pipeline->deadline() : deadline_;
+  const bool staged = pipeline != nullptr && pipeline->staged();
+  const bool candidate =
+      staged && estimators_.Of(pipeline->product()).split().HasCandidate(request->user_id());
+  const Duration longest = pipeline != nullptr ? pipeline->deadline() : deadline_;
+  const Duration deadline = staged ? pipeline->arm(candidate).deadline : longest;
   const Duration given =
       request->has_time_left_us() ? std::max(Duration(request->time_left_us()), Duration::zero()) : deadline;
   // A caller that holds the baseline and states its time keeps a margin of its own. For any other, a stall
@@ -252,7 +256,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   call.refused_before = request->refused_before();
   if (snapshot() && pipeline == nullptr) return calls_.Reject(now, call, UnknownProduct(request->product()));
   if (pipeline != nullptr) call.product = pipeline->product();
-  if (request->provisional() && deadline < deadline_) call.told_deadline = deadline;
+  if (request->provisional() && longest < deadline_) call.told_deadline = longest;
   if (given == Duration::zero())
     return calls_.Reject(now, call, "no time is left: time_left_us must be above 0");
   if (calls_.size() > config_.max_in_flight) call.reason = v1::Refusal::TOO_MANY_REQUESTS;
@@ -273,6 +277,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   const uint64_t asker = Random::Mix(Random::Mix(request->user_id()) + request->request_id());
   work.set_key(request->copy_key() != 0 ? request->copy_key() + asker : keys_.Next());
   work.set_retry(request->duplicate());
+  if (candidate) work.mutable_study()->set_candidate(true);
   request->clear_copy_key();
   request->clear_duplicate();
   request->clear_refused_before();
@@ -345,6 +350,7 @@ void Gateway::SendReport(Time now) {
     if (const float level = calls_.pressure(region).Level(now); level > 0)
       (*report.mutable_pressure())[name] = level;
   }
+  estimators_.FlushArms(now, report);
   Identify(message);
   if (config_.thread > 0) return config_.process->Deposit(config_.thread, report);
   if (config_.process) config_.process->Complete(report);

@@ -23,6 +23,12 @@ float StatedCapacity(float capacity) { return capacity > 1e-3F && capacity < 1e9
 }  // namespace
 
 struct Holders::Product {
+  bool Suits(ScorerSet held) const {
+    const DepthSet whole = catalog->DepthsWith(held);
+    if (Has(whole, kBaseline) || depth == kBaseline) return Has(whole, depth);
+    // It can only take handoffs, which come from hosts under the same matcher.
+    return Has(held, catalog->depths()[depth].stages.back().scorer);
+  }
   std::span<const Source> In(int region) const {
     return std::ranges::equal_range(sources, region, {}, &Source::region);
   }
@@ -38,7 +44,9 @@ struct Holders::Product {
   EvenSequence picks;
   const Catalog* catalog = nullptr;
   const wire::ProductRoutes* routes = nullptr;
-  // Whether each pool has the baseline. A pool's inventory never changes.
+  int depth = kBaseline;
+  std::unique_ptr<Product> trial{};
+  // Whether each pool has that depth. A pool's inventory never changes.
   absl::flat_hash_map<PoolKey, bool> known{};
 };
 
@@ -47,6 +55,7 @@ Holders::~Holders() = default;
 
 void Holders::Adopt(const SnapshotPtr& snapshot) {
   snapshot_ = snapshot;
+  by_pools_ = snapshot->pipelines().by_pools();
   products_.Adopt(
       snapshot->pipelines(),
       [&](const PipelinePtr&) {
@@ -59,6 +68,12 @@ void Holders::Adopt(const SnapshotPtr& snapshot) {
   const PlannedRoutes routes(*snapshot);
   products_.ForEach([&](std::unique_ptr<Product>& product, const Pipeline& pipeline) {
     product->routes = &routes.Of(pipeline.product());
+    product->trial.reset();
+    if (!pipeline.staged() || !pipeline.arm(true).on_trial) return;
+    product->trial = std::make_unique<Product>(Product{.picks = EvenSequence(random_.Next())});
+    product->trial->catalog = product->catalog;
+    product->trial->routes = &wire::ProductRoutes::default_instance();
+    product->trial->depth = pipeline.arm(true).fixed_depth.value_or(kBaseline);
   });
   Regroup();
 }
@@ -176,8 +191,7 @@ void Holders::FindPools(Product& product) {
   for (auto& [place, pool] : pools_) {
     if (pool.inventory != nullptr) {
       const auto [held, fresh] = product.known.try_emplace(place.second);
-      if (fresh)
-        held->second = Has(product.catalog->DepthsWith(pool.inventory->Of(*product.catalog)), kBaseline);
+      if (fresh) held->second = product.Suits(pool.inventory->Of(*product.catalog));
       if (!held->second && shares.contains(place))
         product.finishers.push_back({place.first, shares[place], &pool});
       if (!held->second) continue;
@@ -189,10 +203,10 @@ void Holders::FindPools(Product& product) {
   product.keys.erase(std::ranges::unique(product.keys).begin(), product.keys.end());
 }
 
-Holders::Product* Holders::Of(ProductId id) {
+Holders::Product* Holders::Of(ProductId id, bool trial) {
   auto* found = needed() ? products_.Find(id) : nullptr;
-  if (found == nullptr) return nullptr;
-  Product& product = **found;
+  if (found == nullptr || (trial && !(*found)->trial)) return nullptr;
+  Product& product = trial ? *(*found)->trial : **found;
   if (!std::exchange(grouped_, true)) Group();
   const bool regrouped = std::exchange(product.grouping, groupings_) != groupings_;
   if (regrouped) FindPools(product);

@@ -66,10 +66,11 @@ class Holders {
 
   // Some product is routed by key, for which the gateway also links to every matcher.
   void SetKeyed(bool keyed) { keyed_ = keyed; }
-  // Otherwise, with one product, every matcher counts as holding it.
-  bool needed() const { return products_.size() > 1 || keyed_; }
+  // Otherwise, with one product and no trial, every matcher counts as holding it.
+  bool needed() const { return by_pools_ || keyed_; }
   // Null unless needed(). It holds until any of the calls above.
-  Product* Of(ProductId id);
+  // With `trial`, only the pools that also have the depth of the product's trial count.
+  Product* Of(ProductId id, bool trial = false);
 
   // `product` may be null.
   Load LoadAt(const Peer& matcher, const Product* product) const;
@@ -156,6 +157,7 @@ class Holders {
   bool grouped_ = false;
   bool keyed_ = false;
   ByProduct<std::unique_ptr<Product>> products_;
+  bool by_pools_ = false;
   // How often the pools have been grouped, and the matchers placed.
   uint64_t groupings_ = 0;
   uint64_t placings_ = 0;

@@ -84,9 +84,11 @@ wire::Sample Observer::Describe(const wire::Work& work, int depth) {
   if (holdout_key_ != 0 && !study.outside_holdout()) {
     sample.set_holdout_key(holdout_key_);
     sample.set_holdout(study.holdout());
-    const uint64_t user = request.user_id() != 0 ? request.user_id() : random_.Next();
-    sample.set_user_bucket(Random::Mix(user) % kUserBuckets);
   }
+  sample.set_step(study.step());
+  sample.set_candidate(study.candidate());
+  if (sample.holdout_key() != 0 || sample.step() != 0)
+    sample.set_user_bucket(BucketOfUser(request.user_id(), random_));
   return sample;
 }
 

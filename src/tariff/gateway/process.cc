@@ -20,6 +20,7 @@ void AddTraffic(Traffic& sum, const Traffic& more) {
 void AddCounts(wire::GatewayReport& sum, const wire::GatewayReport& more) {
   AddTraffic(sum, more);
   sum.set_refusals(sum.refusals() + more.refusals());
+  sum.mutable_arms()->MergeFrom(more.arms());
   for (const auto& [region, count] : more.routed()) (*sum.mutable_routed())[region] += count;
   for (const wire::ProductTraffic& traffic : more.products()) {
     const auto same =

@@ -7,11 +7,10 @@
 
 #include "absl/status/statusor.h"
 #include "tariff/economy/catalog.h"
+#include "tariff/stage/users.h"
 #include "tariff/wire/learning.pb.h"
 
 namespace tariff {
-
-inline constexpr uint32_t kUserBuckets = 64;
 
 // Oldest first.
 using SamplePtr = std::shared_ptr<const wire::Sample>;

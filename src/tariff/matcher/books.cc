@@ -96,6 +96,7 @@ void Books::KeepToOneUnit(Time now, Account& account, wire::Work& work) {
     return;
   }
   std::ranges::copy(account.real_gains.Mean(), work.mutable_gain()->begin());
+  KeepToArm(*account.pipeline, work);
 }
 
 // The host knows neither the pin nor the shares.

@@ -310,7 +310,7 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   beat.mutable_cell()->set_stands_by_for(hosts_.stands_by_for());
   orders_.queues().Describe(*beat.mutable_cell());
   orders_.warm_hosts().Describe(*beat.mutable_cell());
-  if (roster_.pools().products().size() > 1) {
+  if (roster_.pools().by_pools()) {
     roster_.pools().AddInventories(std::exchange(pools_told_[peer.link], roster_.pools().revision()),
                                    *beat.mutable_inventories());
   }

@@ -52,7 +52,7 @@ void Pools::Describe(const Market& market, wire::CellLoad& load) const {
     baselines_a_ms += pool.serves ? lanes / pool.baseline.amount : 0;
     capacity += lanes * pool.speed;
     income += lanes * market.PriceOf(index).amount;
-    if (products_.size() == 1) continue;
+    if (!by_pools()) continue;
     wire::PoolLoad& own = *load.add_pools();
     own.set_pool(static_cast<uint64_t>(views_[index].key));
     own.set_capacity(lanes * pool.speed);

@@ -82,6 +82,7 @@ class Pools {
   // In the order of their names. They last until the next change.
   std::span<const ProductView> products() const { return products_; }
   // Null if no product has that layout.
+  bool by_pools() const { return snapshot_ && snapshot_->pipelines().by_pools(); }
   const ProductView* WithLayout(uint64_t layout) const {
     const auto found = by_layout_.find(layout);
     return found != by_layout_.end() ? &products_[found->second] : nullptr;

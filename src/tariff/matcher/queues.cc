@@ -61,7 +61,7 @@ bool Queues::Update(Time now, bool serving) {
     news = true;
   }
   // With one product, gateways see only the whole.
-  return std::exchange(crowded_, all) != all || (news && (all || pools_.products().size() > 1));
+  return std::exchange(crowded_, all) != all || (news && (all || pools_.by_pools()));
 }
 
 void Queues::Describe(wire::CellLoad& load) const {

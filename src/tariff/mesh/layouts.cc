@@ -45,6 +45,7 @@ bool Fit(const Catalog& catalog, const Figures& gains, const Figures& costs) {
 void CarryStudy(const Catalog* from, const Catalog& to, wire::Study& study) {
   study.clear_measure();
   study.clear_judge();
+  study.clear_step();
   if (study.has_explored_depth()) study.set_explored_depth(kBaseline);
   const bool stated = from != nullptr && study.stated_cost_size() == from->scorer_count();
   *study.mutable_stated_cost() = stated ? Costs(*from, to, study.stated_cost()) : Figures();
@@ -88,10 +89,12 @@ const Catalog* Layouts::Find(uint64_t layout) const {
 }
 
 const PipelinePtr& Layouts::PipelineFor(const Pipelines& current, wire::Work& work) const {
-  if (const PipelinePtr& same = current.WithLayout(work.layout())) return same;
-  const PipelinePtr& named = current.Named(work.request().product());
-  if (named) CarryOver(*named, work);
-  return named;
+  const PipelinePtr& same = current.WithLayout(work.layout());
+  const PipelinePtr& found = same ? same : current.Named(work.request().product());
+  if (found && !same) CarryOver(*found, work);
+  // Its gateway may not yet have known of the rollout.
+  if (found) KeepToArm(*found, work);
+  return found;
 }
 
 void Layouts::CarryOver(const Pipeline& pipeline, wire::Work& work) const {

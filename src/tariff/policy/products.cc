@@ -20,6 +20,8 @@ void SetTopLevel(Policy::Product table, Policy& policy) {
   policy.set_shadow(table.shadow());
   policy.clear_learning();
   if (table.has_learning()) *policy.mutable_learning() = table.learning();
+  policy.clear_rollout();
+  if (table.has_rollout()) policy.mutable_rollout()->Swap(table.mutable_rollout());
 }
 
 void Unlist(const std::string& name, Policy& policy) {
@@ -52,7 +54,8 @@ std::optional<Policy::Product> TableOf(const Policy& policy, std::string_view na
 }
 
 std::string TableDigest(const Policy& policy, std::string_view name) {
-  const std::optional<Policy::Product> table = TableOf(policy, name);
+  std::optional<Policy::Product> table = TableOf(policy, name);
+  if (table) table->clear_rollout();
   return table ? Digest({SerializeInOrder(*table)}) : "";
 }
 

@@ -291,6 +291,7 @@ SnapshotPtr Snapshot::SliceFor(int region) const {
   *part.mutable_scorers() = policy().scorers();
   *part.mutable_depths() = policy().depths();
   if (policy().has_learning()) *part.mutable_learning() = policy().learning();
+  if (IsUnderWay(policy().rollout())) *part.mutable_rollout() = policy().rollout();
   if (packing_.products()) slice.set_products_digest(packing_.products()->digest());
   *part.mutable_classes() = policy().classes();
   *part.mutable_regions() = policy().regions();

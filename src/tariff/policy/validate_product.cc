@@ -1,7 +1,9 @@
 #include <algorithm>
 
+#include "tariff/economy/arms.h"
 #include "tariff/economy/catalog.h"
 #include "tariff/policy/fault_finder.h"
+#include "tariff/policy/validate_rollout.h"
 
 namespace tariff {
 namespace {
@@ -142,7 +144,8 @@ class ProductChecker : FaultFinder {
 }  // namespace
 
 std::optional<PolicyFault> FindProductFault(const Policy::Product& product, std::vector<std::string> path) {
-  return ProductChecker(product, std::move(path)).Run();
+  std::optional<PolicyFault> fault = ProductChecker(product, path).Run();
+  return fault || !IsUnderWay(product.rollout()) ? fault : FindRolloutFault(product, std::move(path));
 }
 
 }  // namespace tariff

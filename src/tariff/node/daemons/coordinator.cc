@@ -39,6 +39,9 @@ absl::Status RunCoordinator(Node& node, CoordinatorOptions options) {
   options.role.seed = node.seed();
   options.role.new_fleet = SeedOrRandom(0);
   options.role.learning = std::launch::async;
+  options.role.unix_ms = [] {
+    return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  };
   const std::unique_ptr<Coordinator> coordinator =
       options.make(std::move(options.role), node.network(), **store);
   const LivePage page(node.loop(), node.http(), [&](Time now) { return coordinator->Status(now); });

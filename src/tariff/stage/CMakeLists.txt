@@ -1,0 +1,1 @@
+tariff_library(tariff_stage tariff_economy)

@@ -1,0 +1,61 @@
+#include "stage/staged_policy.h"
+#include "tariff/gateway/estimator.h"
+#include "tariff/mesh/layouts.h"
+
+namespace tariff {
+namespace {
+
+using testing::ElementsAre;
+
+// The joint catalog has `base`, the stable `deep` and the candidate's, each the parent of the next.
+class Arms : public StagedPolicy {
+ protected:
+  wire::Work Estimate(bool candidate, const v1::Estimate* estimate = nullptr) {
+    estimator_.Adopt(snapshot_);
+    wire::Work work;
+    work.mutable_request()->set_value(1);
+    if (estimate != nullptr) *work.mutable_request()->mutable_estimate() = *estimate;
+    work.mutable_study()->set_candidate(candidate);
+    EXPECT_TRUE(estimator_.Estimate(work).ok());
+    return work;
+  }
+
+  Estimator estimator_{nullptr};
+};
+
+TEST_F(Arms, ADepthWithOtherStagesKeepsItsNameForCallers) {
+  ASSERT_EQ(Make(Stage()), "");
+  v1::Estimate estimate;
+  estimate.mutable_quality()->insert({{"base", 1.F}, {"deep", 4.F}});
+  EXPECT_THAT(Estimate(false, &estimate).gain(), ElementsAre(0, 3, 3));
+  const wire::Work work = Estimate(true, &estimate);
+  EXPECT_THAT(work.gain(), ElementsAre(0, 0, 3));
+  v1::Answer answer;
+  answer.set_depth("deep~new");
+  estimator_.OnAnswer(work, answer);
+  EXPECT_EQ(answer.depth(), "deep");
+  EXPECT_TRUE(answer.staged());
+  EXPECT_EQ(answer.warning(), "");
+}
+
+TEST_F(Arms, AStatedQualityMovesTheBidAndNotTheYardstick) {
+  const uint64_t layout = snapshot_->pipelines().Named("")->id();
+  ASSERT_EQ(Make(Stage({{"quality = 5", "quality = 9"}})), "");
+  EXPECT_EQ(snapshot_->pipelines().Named("")->id(), layout);
+  EXPECT_THAT(Estimate(false).gain(), ElementsAre(0, 1));
+  const wire::Work work = Estimate(true);
+  EXPECT_THAT(work.gain(), ElementsAre(0, 5));
+  EXPECT_THAT(work.study().common_gain(), ElementsAre(0, 1));
+}
+
+TEST_F(Arms, WorkFromAGatewayThatLagsCannotBuyTheCandidatesModel) {
+  ASSERT_EQ(Make(Apply({{"format = 1", "format = 1\ndisabled = ['large']"}})), "");
+  wire::Work work = Estimate(false);
+  ASSERT_THAT(work.gain(), ElementsAre(0, 1));
+  ASSERT_EQ(Make(Stage({})), "");
+  Layouts().PipelineFor(snapshot_->pipelines(), work);
+  EXPECT_THAT(work.gain(), ElementsAre(0, 0));
+}
+
+}  // namespace
+}  // namespace tariff

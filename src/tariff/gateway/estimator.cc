@@ -257,6 +257,7 @@ void Estimator::AssignInArm(wire::Work& work) {
   if (step == 0) return;
   wire::Study& study = *work.mutable_study();
   study.set_step(step);
+  if (!work.blind()) study.set_supplied_baseline(quality_[kBaseline]);
   if (stated || study.holdout() || study.has_explored_depth())
     study.mutable_common_gain()->Add(common.begin(), common.begin() + work.gain_size());
 }

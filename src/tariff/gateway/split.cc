@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 #include <utility>
 
 #include "tariff/economy/estimate.h"
@@ -15,6 +16,16 @@ namespace {
 constexpr size_t kCountedUsers = 4093;
 constexpr Duration kCountedFor = std::chrono::seconds(10);
 
+// A depth that the estimate leaves out has its parent's gain, and the parent may be one arm's alone.
+float MostGain(const Catalog& catalog, std::span<const int> depths,
+               const google::protobuf::RepeatedField<float>& gains) {
+  float most = 0;
+  for (const int depth : depths) {
+    if (gains[depth] != gains[catalog.depths()[depth].parent]) most = std::max(most, gains[depth]);
+  }
+  return most;
+}
+
 }  // namespace
 
 void Split::Adopt(const PipelinePtr& pipeline, std::string_view region) {
@@ -23,6 +34,13 @@ void Split::Adopt(const PipelinePtr& pipeline, std::string_view region) {
   share_ = in_region ? kRegionShare : rollout().share();
   step_ = StepKey(rollout(), in_region ? wire::Rollout::REGION : wire::Rollout::USERS);
   counted_.resize(pipeline->staged() ? kCountedUsers : 0);
+  shared_depths_.clear();
+  for (int depth = 0; pipeline->staged() && depth < pipeline->catalog().depth_count(); ++depth) {
+    if (pipeline->arm(false).catalog.depths()[depth].name ==
+            pipeline->arm(true).catalog.depths()[depth].name &&
+        Has(pipeline->catalog().enabled(), depth))
+      shared_depths_.push_back(depth);
+  }
 }
 
 bool Split::HasCandidate(uint64_t user) {
@@ -48,24 +66,32 @@ void Split::OnResponse(const wire::Work& work, float value, const v1::RankRespon
     sums->Of(study.candidate(), measure).Add(bucket, amount, weight);
   };
   add(ArmSums::kRefusals, response.has_answer() ? 0 : 1);
-  if (!response.has_answer()) return add(ArmSums::kWorth, 0, value);
-
   const v1::Answer& answer = response.answer();
+  const std::optional<int> depth =
+      response.has_answer() ? pipeline_->arm(study.candidate()).catalog.FindDepth(answer.depth()) : kBaseline;
+  const auto& gains = study.common_gain().empty() ? work.gain() : study.common_gain();
+  if (depth && gains.size() == pipeline_->catalog().depth_count()) {
+    add(ArmSums::kWorth, value * gains[*depth]);
+    add(ArmSums::kPossibleWorth, value * MostGain(pipeline_->catalog(), shared_depths_, gains));
+  }
+  if (!response.has_answer()) return;
+
   add(ArmSums::kLatency, Millis(taken.time));
   if (taken.lane_time > Duration::zero()) add(ArmSums::kCost, Millis(taken.lane_time));
-  if (answer.has_quality() && !work.request().receipt() && std::abs(answer.quality()) <= kMaxQuality)
+  if (answer.has_quality() && !work.request().receipt() && std::abs(answer.quality()) <= kMaxQuality) {
     add(ArmSums::kQuality, answer.quality(), value);
-  const std::optional<int> depth = pipeline_->arm(study.candidate()).catalog.FindDepth(answer.depth());
-  const auto& gains = study.common_gain().empty() ? work.gain() : study.common_gain();
-  if (depth && *depth < gains.size()) add(ArmSums::kWorth, gains[*depth], value);
+    add(ArmSums::kExpectedQuality, study.supplied_baseline(), value);
+  }
   if (const Arm& tried = pipeline_->arm(true); tried.on_trial)
     add(ArmSums::kServed, depth == tried.fixed_depth ? 1 : 0);
 }
 
 void Split::OnOutcome(const wire::Sample& sample) {
-  if (ArmSums* sums = SumsOf(sample.step()))
-    sums->Of(sample.candidate(), ArmSums::kQuality)
-        .Add(sample.user_bucket(), sample.quality(), sample.value());
+  ArmSums* sums = SumsOf(sample.step());
+  if (sums == nullptr) return;
+  for (const auto& [measure, amount] : {std::pair(ArmSums::kQuality, sample.quality()),
+                                        {ArmSums::kExpectedQuality, sample.supplied_baseline()}})
+    sums->Of(sample.candidate(), measure).Add(sample.user_bucket(), amount, sample.value());
 }
 
 void Split::Flush(Time now, wire::GatewayReport& report) {

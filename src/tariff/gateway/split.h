@@ -50,6 +50,8 @@ class Split {
   // At this gateway. Outside the rollout's region, the first step goes on during the second.
   double share_ = 0;
   uint32_t step_ = 0;
+  // Those that a request is estimated for alike, whichever arm it is in.
+  std::vector<int> shared_depths_;
   // Users that have been counted since `forgot_at_`, each at a place that its hash gives.
   std::vector<uint64_t> counted_;
   Time forgot_at_ = kLongAgo;

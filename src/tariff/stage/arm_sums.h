@@ -20,7 +20,19 @@ uint32_t StepKey(const wire::Rollout& rollout, wire::Rollout::Step step);
 class ArmSums {
  public:
   // As in `Findings`. A report's row has a total and a weight for each, in this order.
-  enum Measure { kRefusals, kLatency, kCost, kWorth, kQuality, kServed, kMeasures };
+  enum Measure {
+    kRefusals,
+    kLatency,
+    kCost,
+    kWorth,
+    kQuality,
+    kServed,
+    // Covariates, which the arm cannot affect: the most worth that a depth of both arms would have had, and
+    // the baseline's estimated quality. Each has the weights of the measure that it explains.
+    kPossibleWorth,
+    kExpectedQuality,
+    kMeasures
+  };
 
   UserMean& Of(bool candidate, Measure measure) { return means_[candidate ? 1 : 0][measure]; }
   const UserMean& Of(bool candidate, Measure measure) const { return means_[candidate ? 1 : 0][measure]; }

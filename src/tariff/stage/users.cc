@@ -23,4 +23,13 @@ std::optional<double> UserMean::Variance() const {
   return squares * (used - 1) / used;
 }
 
+UserMean UserMean::Less(const UserMean& covariate, double factor, double center) const {
+  UserMean rest = *this;
+  for (uint32_t index = 0; index < kUserBuckets; ++index) {
+    const Sums& sums = covariate.bucket(index);
+    rest.Merge(index, {factor * (center * sums.weight - sums.total), 0});
+  }
+  return rest;
+}
+
 }  // namespace tariff

@@ -40,6 +40,8 @@ class UserMean {
   double mean() const { return all_.total / all_.weight; }
   // The jackknife's, leaving out one bucket at a time. Nothing if there are too few.
   std::optional<double> Variance() const;
+  // With `factor` times the deviation of `covariate` from `center` taken off. That has the same weights.
+  UserMean Less(const UserMean& covariate, double factor, double center) const;
 
  private:
   std::array<Sums, kUserBuckets> buckets_{};

@@ -13,6 +13,8 @@ using Figure = wire::Findings::Figure;
 
 // Margins are tightest, in standard errors, at about ten times this many requests.
 constexpr double kMixtureRequests = 100;
+// A covariate is in its measure's unit.
+constexpr double kMostSlope = 4;
 
 double StandardErrors(double requests, double risk) {
   const double r = requests / kMixtureRequests;
@@ -22,10 +24,31 @@ double StandardErrors(double requests, double risk) {
   return std::sqrt(freedom * std::expm1(z_squared / freedom));
 }
 
-std::optional<double> VarianceOfDifference(const ArmSums& sums, ArmSums::Measure measure) {
+// The rest's, and the candidate's.
+using Means = std::array<UserMean, 2>;
+
+// Takes out of both means what the covariate says of the users that each arm happened to draw (CUPED). The
+// slope is fitted on the larger arm.
+Means Adjusted(const ArmSums& sums, ArmSums::Measure measure, ArmSums::Measure covariate) {
+  const bool large = sums.Requests(true) > sums.Requests(false);
+  const UserMean& x = sums.Of(large, covariate);
+  const UserMean& y = sums.Of(large, measure);
+  const double spread = x.Variance().value_or(0);
+  const double covariance = (y.Variance().value_or(0) + spread - y.Less(x, 1, 0).Variance().value_or(0)) / 2;
+  if (!(spread > 0)) return {sums.Of(false, measure), sums.Of(true, measure)};
+  // A constant covariate still varies by rounding, which would give any slope.
+  const double slope = std::clamp(covariance / spread, 0.0, kMostSlope);
+  const UserMean::Sums& others = sums.Of(!large, covariate).all();
+  const double center = (x.all().total + others.total) / (x.all().weight + others.weight);
+  return {sums.Of(false, measure).Less(sums.Of(false, covariate), slope, center),
+          sums.Of(true, measure).Less(sums.Of(true, covariate), slope, center)};
+}
+
+std::optional<double> VarianceOfDifference(const ArmSums& sums, ArmSums::Measure measure,
+                                           const Means& means) {
   const bool small = sums.Requests(true) < sums.Requests(false);
-  const std::optional<double> of_small = sums.Of(small, measure).Variance();
-  const std::optional<double> of_large = sums.Of(!small, measure).Variance();
+  const std::optional<double> of_small = means[small ? 1 : 0].Variance();
+  const std::optional<double> of_large = means[small ? 0 : 1].Variance();
   if (!of_small || !of_large || sums.Requests(small) < kLeastBuckets) return std::nullopt;
   // A small arm that has missed the rare large figures seems both different and certain. So it is taken to
   // vary at least as the large one does, and to be one request short of a rare event.
@@ -74,9 +97,12 @@ wire::Findings Compare(const ArmSums& sums, double risk) {
   const auto fill = [&](ArmSums::Measure measure, Figure* (wire::Findings::*field)()) {
     if (sums.Of(true, measure).all().weight <= 0 || sums.Of(false, measure).all().weight <= 0) return;
     Figure& figure = *(findings.*field)();
-    figure.set_candidate(sums.Of(true, measure).mean());
-    figure.set_rest(sums.Of(false, measure).mean());
-    if (const std::optional<double> variance = VarianceOfDifference(sums, measure))
+    Means means = {sums.Of(false, measure), sums.Of(true, measure)};
+    if (measure == ArmSums::kWorth) means = Adjusted(sums, measure, ArmSums::kPossibleWorth);
+    if (measure == ArmSums::kQuality) means = Adjusted(sums, measure, ArmSums::kExpectedQuality);
+    figure.set_rest(means[0].mean());
+    figure.set_candidate(means[1].mean());
+    if (const std::optional<double> variance = VarianceOfDifference(sums, measure, means))
       figure.set_margin(std::sqrt(*variance) *
                         StandardErrors(std::min(sums.Requests(true), sums.Requests(false)), risk));
   };

@@ -100,8 +100,11 @@ absl::Status ForeseeRefusals(const Operator& fleet, const wire::ChangeRequest& r
   if (absl::Status known = CheckHosts(*status, request, current.policy(), *proposal->policy); !known.ok())
     return known;
   const std::vector<std::string> running = RunningHosts(*status);
+  std::map<std::string, double> mix;
+  for (const auto& product : status->products())
+    mix[product.name()] = product.traffic().answers() + product.traffic().refusals();
   const auto shortfalls = [&](const wire::Policy& policy) {
-    return Shortfalls(current.state(), policy, running, present.arriving);
+    return Shortfalls(current.state(), policy, running, present.arriving, mix);
   };
   if (absl::Status safe = CheckNoOutage(current.policy(), *proposal->policy, *status, shortfalls);
       !safe.ok() && !force)

@@ -21,7 +21,7 @@ class Outages : public testing::Test {
 
   std::string Forecast() const {
     const auto shortfalls = [&](const wire::Policy& policy) {
-      return Shortfalls(state_, policy, {"east/gen2/a", "east/gen2/b"});
+      return Shortfalls(state_, policy, {"east/gen2/a", "east/gen2/b"}, {}, {{"default", 100}, {"ads", 20}});
     };
     return std::string(CheckNoOutage(state_.policy(), policy_, status_, shortfalls).message());
   }
@@ -59,6 +59,13 @@ TEST_F(Outages, OneProductsDeadlineMustFitItsBaseline) {
   EXPECT_EQ(Forecast(), "");
   policy_.mutable_products(0)->set_deadline_ms(10);
   EXPECT_THAT(Forecast(), HasSubstr("ads will be refused: its baseline takes 10 ms"));
+}
+
+TEST_F(Outages, OneProductsDearerBaselineCountsByItsTraffic) {
+  policy_.mutable_products(0)->mutable_depths(0)->mutable_stages(0)->set_items(400);
+  EXPECT_EQ(Forecast(), "");
+  policy_.mutable_products(0)->mutable_depths(0)->mutable_stages(0)->set_items(1200);
+  EXPECT_THAT(Forecast(), HasSubstr("About 50% of them will be refused"));
 }
 
 TEST_F(Outages, SomeRunningHostMustHaveTheBaseline) {

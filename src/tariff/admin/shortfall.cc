@@ -66,16 +66,23 @@ double BaselineCost(const wire::Policy::Product& product, const wire::Policy::Pr
   return cost;
 }
 
-// How much dearer baselines become. The mix of products is not known here, so it is the least of theirs.
-double Dearer(const wire::Policy& before, const wire::Policy& after) {
+// How much dearer the mean baseline becomes. If the mix of products is not known, it is the least of theirs.
+double Dearer(const wire::Policy& before, const wire::Policy& after,
+              const std::map<std::string, double>& mix) {
   std::optional<double> least;
+  double old_cost = 0;
+  double new_cost = 0;
   for (const wire::Policy::Product& product : Tables(after)) {
     const std::optional<wire::Policy::Product> was = TableOf(before, product.name());
     if (!was) continue;
     const double ratio = BaselineCost(product, product) / BaselineCost(*was, product);
     least = std::min(ratio, least.value_or(ratio));
+    const double cost =
+        mix.contains(product.name()) ? mix.at(product.name()) * BaselineCost(*was, product) : 0;
+    old_cost += cost;
+    new_cost += cost * ratio;
   }
-  return least.value_or(1);
+  return old_cost > 0 ? new_cost / old_cost : least.value_or(1);
 }
 
 // What the hosts could answer under one policy.
@@ -150,10 +157,10 @@ std::vector<Shortfall> Compare(const wire::State& current, const Capacity& befor
   return shortfalls;
 }
 
-std::vector<Shortfall> Measured(const wire::State& current, const wire::Policy& policy, const Hosts& hosts) {
+std::vector<Shortfall> Measured(const wire::State& current, const wire::Policy& policy, const Hosts& hosts,
+                                double dearer) {
   const ByClass yields = Yields(current);
   ByClass next_yields = yields;
-  const double dearer = Dearer(current.policy(), policy);
   for (auto& [key, yield] : next_yields) yield /= dearer;
   return Compare(current, Capacity(current.policy(), yields, hosts), Capacity(policy, next_yields, hosts),
                  policy);
@@ -171,10 +178,12 @@ wire::State WithDemand(wire::State state, const std::map<std::string, double>& a
 }  // namespace
 
 std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy,
-                                  const Hosts& running, const std::map<std::string, double>& arriving) {
+                                  const Hosts& running, const std::map<std::string, double>& arriving,
+                                  const std::map<std::string, double>& mix) {
   // A plan without demand has no speeds either.
   if (Demand(current) > 0) {
-    std::vector<Shortfall> shortfalls = Measured(WithDemand(current, arriving), policy, running);
+    std::vector<Shortfall> shortfalls =
+        Measured(WithDemand(current, arriving), policy, running, Dearer(current.policy(), policy, mix));
     const bool idle =
         !arriving.empty() && std::ranges::all_of(arriving, [](const auto& rate) { return rate.second == 0; });
     if (!shortfalls.empty() || !idle) return shortfalls;

@@ -25,8 +25,10 @@ struct Shortfall {
 // `running` names the hosts.
 // A plan may be minutes old, so the requests a second that are `arriving` at a region count where they are
 // more.
+// `mix` has each product's requests a second.
 std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy,
                                   const std::vector<std::string>& running,
-                                  const std::map<std::string, double>& arriving = {});
+                                  const std::map<std::string, double>& arriving = {},
+                                  const std::map<std::string, double>& mix = {});
 
 }  // namespace tariff

@@ -1,6 +1,7 @@
 // Staged changes, and trials of models.
 #include <map>
 
+#include "absl/strings/str_replace.h"
 #include "stage/staged_fleet.h"
 
 namespace tariff::lab {
@@ -20,9 +21,9 @@ TEST(Staging, AHarmlessChangeReachesUsersThenARegionThenTheFleet) {
   StagedFleet fleet(Script(70s, "zipf = 0\n" + std::string(kThreeRegions)), options);
   fleet.Stage(SetDeadline(179));
   answers = staged = {};
-  ASSERT_EQ(fleet.Await(Rollout::REGION).step(), Rollout::REGION);
-  EXPECT_GT(fleet.run().now(), 15s);
+  fleet.run().RunUntil(15s);
   EXPECT_NEAR(staged[kEast] / answers[kEast], 0.05, 0.02);
+  ASSERT_EQ(fleet.Await(Rollout::REGION).step(), Rollout::REGION);
   EXPECT_EQ(fleet.Policy().deadline_ms(), 180);
   answers = staged = {};
   EXPECT_EQ(fleet.Await().step(), Rollout::PROMOTED);
@@ -40,6 +41,7 @@ TEST(Staging, RefusalsRollAChangeBack) {
   EXPECT_EQ(ended.step(), Rollout::ROLLED_BACK);
   EXPECT_THAT(ended.cause(), HasSubstr("refusals of"));
   EXPECT_EQ(fleet.Policy().deadline_ms(), 180);
+  EXPECT_GT(fleet.Metric(Kind::kCoordinator, "tariff_product_staged", "rolled_back"), 0);
   fleet.Finish();
   EXPECT_EQ(fleet.Unanswered(11s), 0);
   EXPECT_EQ(fleet.Figure("host_version_reversions"), 0);

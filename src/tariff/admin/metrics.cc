@@ -146,6 +146,11 @@ void CollectFleet(const Status& status, MetricSink& sink) {
     if (scorer.has_gain_ratio()) add("gain", scorer.gain_ratio());
     if (scorer.has_cost_ratio()) add("cost", scorer.cost_ratio());
   }
+  for (const auto& [product, rollout] : status.rollouts()) {
+    sink.Gauge(
+        "tariff_product_staged", "1 for the step of a staged change or trial.", 1,
+        {{"product", product}, {"step", absl::AsciiStrToLower(wire::Rollout::Step_Name(rollout.step()))}});
+  }
   if (status.has_learning()) CollectLearning(status.learning(), sink);
   for (const auto& product : status.products()) CollectProduct(product, sink);
   for (const auto& region : status.regions()) CollectRegion(region, sink);

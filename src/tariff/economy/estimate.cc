@@ -22,6 +22,19 @@ void OfferOnly(const Catalog& catalog, DepthSet offered, wire::Work& work) {
   work.mutable_study()->set_partial(true);
 }
 
+void KeepToArm(const Pipeline& pipeline, wire::Work& work) {
+  if (!pipeline.staged()) return;
+  const Catalog& catalog = pipeline.catalog();
+  const Arm& arm = pipeline.arm(work.study().candidate());
+  DepthSet offered = arm.catalog.enabled() | ~catalog.enabled();
+  if (arm.fixed_depth && !arm.on_trial) {
+    offered = DepthSet{1} << kBaseline;
+    for (int depth = *arm.fixed_depth; depth != kBaseline; depth = catalog.depths()[depth].parent)
+      offered |= DepthSet{1} << depth;
+  }
+  OfferOnly(catalog, offered, work);
+}
+
 void Conform(const Catalog& catalog, wire::Work& work) {
   if (!(work.value() >= 0 && work.value() <= 2 * kMaxValue)) work.set_value(0);
   bool sound = work.layout() == catalog.layout() && work.gain_size() == catalog.depth_count() &&

@@ -20,11 +20,7 @@ void MakeBlind(const Catalog& catalog, wire::Work& work);
 // Gives each depth that is not `offered` its parent's gain, so that it is never bought or answered at.
 void OfferOnly(const Catalog& catalog, DepthSet offered, wire::Work& work);
 // Under a rollout, offers only the depths of the work's arm. The work follows the pipeline's layout.
-inline void KeepToArm(const Pipeline& pipeline, wire::Work& work) {
-  if (!pipeline.staged()) return;
-  const DepthSet own = pipeline.arm(work.study().candidate()).catalog.enabled();
-  OfferOnly(pipeline.catalog(), own | ~pipeline.catalog().enabled(), work);
-}
+void KeepToArm(const Pipeline& pipeline, wire::Work& work);
 
 // Makes `work` blind unless its estimate is sound and follows this catalog, and brings its costs within
 // bounds.

@@ -246,7 +246,7 @@ void Estimator::Refine(wire::Work& work, float own_value, bool sound) {
 
 void Estimator::AssignInArm(wire::Work& work) {
   const Catalog& own = pipeline_->arm(work.study().candidate()).catalog;
-  // A candidate must not seem better for stating higher qualities.
+  // A candidate must not seem better for stating higher qualities, or for having less to miss.
   ByDepth common;
   std::ranges::copy(work.gain(), common.begin());
   const bool stated = work.blind() && own.states_quality() && !learned_.HasGains(false);
@@ -258,8 +258,7 @@ void Estimator::AssignInArm(wire::Work& work) {
   wire::Study& study = *work.mutable_study();
   study.set_step(step);
   if (!work.blind()) study.set_supplied_baseline(quality_[kBaseline]);
-  if (stated || study.holdout() || study.has_explored_depth())
-    study.mutable_common_gain()->Add(common.begin(), common.begin() + work.gain_size());
+  study.mutable_common_gain()->Add(common.begin(), common.begin() + work.gain_size());
 }
 
 void Estimator::NameAsCandidate(std::string& depth) const {

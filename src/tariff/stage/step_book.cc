@@ -81,7 +81,7 @@ wire::Findings StepBook::Findings(const wire::Rollout& rollout) const {
   findings.set_seconds(Seconds(observed_));
   std::string waiting = FindDoubt(findings, rollout.limits());
   if (waiting.empty() && refusing_ > 0) waiting = "refusals to end";
-  if (waiting.empty() && (rollout.manual() || IsTrial(rollout)))
+  if ((waiting.empty() && rollout.manual()) || IsTrial(rollout))
     waiting = "`tariff stage promote` or `tariff stage abort`";
   if (waiting.empty() && findings.seconds() < rollout.step_s())
     waiting = absl::StrFormat("%.0f s more", std::ceil(rollout.step_s() - findings.seconds()));

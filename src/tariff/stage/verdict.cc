@@ -27,21 +27,23 @@ double StandardErrors(double requests, double risk) {
 // The rest's, and the candidate's.
 using Means = std::array<UserMean, 2>;
 
-// Takes out of both means what the covariate says of the users that each arm happened to draw (CUPED). The
-// slope is fitted on the larger arm.
+// Takes out of each mean what the covariate says of the users that its arm happened to draw. Each arm has its
+// own slope, as in Lin's regression adjustment, since a change usually costs most where most is possible.
 Means Adjusted(const ArmSums& sums, ArmSums::Measure measure, ArmSums::Measure covariate) {
-  const bool large = sums.Requests(true) > sums.Requests(false);
-  const UserMean& x = sums.Of(large, covariate);
-  const UserMean& y = sums.Of(large, measure);
-  const double spread = x.Variance().value_or(0);
-  const double covariance = (y.Variance().value_or(0) + spread - y.Less(x, 1, 0).Variance().value_or(0)) / 2;
-  if (!(spread > 0)) return {sums.Of(false, measure), sums.Of(true, measure)};
-  // A constant covariate still varies by rounding, which would give any slope.
-  const double slope = std::clamp(covariance / spread, 0.0, kMostSlope);
-  const UserMean::Sums& others = sums.Of(!large, covariate).all();
-  const double center = (x.all().total + others.total) / (x.all().weight + others.weight);
-  return {sums.Of(false, measure).Less(sums.Of(false, covariate), slope, center),
-          sums.Of(true, measure).Less(sums.Of(true, covariate), slope, center)};
+  const UserMean::Sums& rest = sums.Of(false, covariate).all();
+  const UserMean::Sums& staged = sums.Of(true, covariate).all();
+  const auto adjusted = [&](bool candidate) {
+    const UserMean& x = sums.Of(candidate, covariate);
+    const UserMean& y = sums.Of(candidate, measure);
+    const double spread = x.Variance().value_or(0);
+    if (spread == 0) return y;
+    const double covariance =
+        (y.Variance().value_or(0) + spread - y.Less(x, 1, 0).Variance().value_or(0)) / 2;
+    // A constant covariate still varies by rounding, which would give any slope.
+    return y.Less(x, std::clamp(covariance / spread, 0.0, kMostSlope),
+                  (rest.total + staged.total) / (rest.weight + staged.weight));
+  };
+  return {adjusted(false), adjusted(true)};
 }
 
 std::optional<double> VarianceOfDifference(const ArmSums& sums, ArmSums::Measure measure,

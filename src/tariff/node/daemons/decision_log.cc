@@ -20,6 +20,7 @@ void AddReasons(const Decision& decision, nlohmann::ordered_json& line) {
   const wire::Study& study = decision.work.study();
   line["model"] = study.model();
   line["holdout"] = study.holdout();
+  if (study.candidate()) line["staged"] = true;
   line["propensity"] = study.has_propensity() ? study.propensity() : 1;
   if (study.has_explored_depth() && std::cmp_less(study.explored_depth(), decision.catalog.depth_count())) {
     line["explored_depth"] = decision.catalog.depths()[study.explored_depth()].name;

@@ -142,6 +142,23 @@ TEST(ModelTrial, ItsUsersGetTheModelWhereverItIsAndNoOthersDo) {
   EXPECT_EQ(fleet.Unanswered(), 0);
 }
 
+TEST(ModelTrial, AModelThatOnlyTakesHandoffsIsFoundToo) {
+  StagedFleet fleet(Script(
+      20s, "handoffs = true" + absl::StrReplaceAll(std::string(kOneHolder), {{"light = 2", "light = 0"}})));
+  fleet.Stage(SetDisabled({"large"}, false), StagedFleet::Terms(10, "800_large"));
+  fleet.run().RunUntil(9s);
+  const wire::Findings settled = fleet.Findings();
+  fleet.run().RunUntil(18s);
+  const wire::Findings last = fleet.Findings();
+  const auto counted = [](const wire::Findings& found) {
+    return static_cast<double>(found.candidate_requests());
+  };
+  const auto served = [&](const wire::Findings& found) {
+    return found.served().candidate() * counted(found);
+  };
+  EXPECT_GT(served(last) - served(settled), 0.9 * (counted(last) - counted(settled)));
+}
+
 TEST(ModelTrial, ReportedOutcomesGiveItsQuality) {
   sim::Options options;
   options.edit_policy = [](wire::Policy& policy) { policy.set_pinned_depth("200_none"); };

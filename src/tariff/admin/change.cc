@@ -141,6 +141,8 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
     case Request::kStage:
     case Request::kMoveStage:
       return absl::InvalidArgumentError("a staged change cannot hold another");
+    case Request::kSetCap:
+    case Request::kRemoveCap:
     case Request::EDIT_NOT_SET:
       break;
   }

@@ -47,6 +47,6 @@ def test_hosts_play_a_product_and_its_cache(tmp_path, flags):
 
 def test_what_an_allocator_cannot_play_is_refused(tmp_path):
     for command in (["simulate"], ["run", "--out", tmp_path]):
-        assert "cannot play several products" in lab(*command, "--allocator", "simple", EVERYTHING).stderr
+        assert "cannot play several products" in lab(*command, "--allocator", "dcaf", EVERYTHING).stderr
     refused = lab("run", "--out", tmp_path, "--allocator", "reference", EVERYTHING)
     assert "only `lab simulate`" in refused.stderr

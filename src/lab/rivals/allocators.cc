@@ -34,12 +34,17 @@ class NearestRouter final : public RegionRouter {
   std::vector<int> order_;
 };
 
-Parts WithMarket(MarketMaker make, Parts parts = {}) {
+Parts WithoutAffinity(Parts parts = {}) {
   parts.abilities.affinity = false;
   parts.host = [](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes, Ledger* ledger) {
     config.tells_warm_from_cold = false;
     return MakeHost(std::move(config), network, ranker, lanes, ledger);
   };
+  return parts;
+}
+
+Parts WithMarket(MarketMaker make, Parts parts = {}) {
+  parts = WithoutAffinity(std::move(parts));
   parts.matcher = [make = std::move(make)](MatcherConfig config, Network& network) {
     config.make_market = [make, seed = config.seed] { return make(Random::Mix(seed)); };
     return MakeMatcher(std::move(config), network);
@@ -139,6 +144,7 @@ std::vector<Allocator> Allocators() {
       {"no-routing", "", {}, [](const Settings&) { return AtHome(); }},
       {"no-matching", "", {}, [](const Settings&) { return WithMarket(rivals::MakeUnmatched); }},
       {"no-host-choice", "", {}, [](const Settings&) { return WithMarket(rivals::MakeBinding); }},
+      {"no-affinity", "", {}, [](const Settings&) { return WithoutAffinity(); }},
       {"no-learning", "", {}, Unlearning},
       {"stale-prices", "", {}, Stale<rivals::MakeStaleRouter>},
       {"stale-everything", "", {}, Stale<rivals::MakeWhollyStaleRouter>},
@@ -163,8 +169,9 @@ absl::StatusOr<Parts> MakeParts(std::string_view spec, const Scenario* simulated
                       kHighestSetting));
     }
     Parts parts = allocator.make({allocator.defaults});
-    const bool own_market = allocator.name == kOwnAllocator || allocator.name == "no-routing";
-    parts.abilities.products = own_market || parts.play;
+    const bool own_market =
+        allocator.name == kOwnAllocator || allocator.name == "no-routing" || allocator.name == "no-affinity";
+    parts.abilities.products = own_market || parts.play || allocator.make == Simple;
     if (!parts.play) parts.abilities.handoffs = own_market || allocator.name == "no-learning";
     if (!parts.play || simulated != nullptr) return parts;
     return absl::InvalidArgumentError(

@@ -14,9 +14,8 @@ class Simple final : public Market {
  public:
   explicit Simple(const SimpleSettings& settings) : settings_(settings) {}
 
-  void Adopt(Time /*now*/, const SnapshotPtr& snapshot, std::span<const PoolView> pools,
+  void Adopt(Time /*now*/, const SnapshotPtr& /*snapshot*/, std::span<const PoolView> pools,
              std::span<const ProductView> /*products*/) override {
-    snapshot_ = snapshot;
     factors_.resize(pools.size(), 1);
     moved_at_.resize(pools.size(), kLongAgo);
   }
@@ -27,6 +26,7 @@ class Simple final : public Market {
     Worth most;
     for (const Stock& stock : product.stocks) {
       const int pool = stock.pool;
+      deadline_ = pools[pool].deadline;
       const Compute baseline = CostsOf(product.catalog(), work, stock)[kBaseline];
       const int least_busy = MovePrice(now, pool, pools[pool], baseline, time_left);
       if (least_busy < 0) continue;
@@ -51,7 +51,7 @@ class Simple final : public Market {
 
  private:
   float Excess(float backlog_ms) const {
-    return backlog_ms / Millis(snapshot_->deadline()) - static_cast<float>(settings_.backlog);
+    return backlog_ms / Millis(deadline_) - static_cast<float>(settings_.backlog);
   }
 
   void Seed(const wire::Work& work, const DepthCosts& costs) {
@@ -98,7 +98,8 @@ class Simple final : public Market {
   }
 
   SimpleSettings settings_;
-  SnapshotPtr snapshot_;
+  // Of the pool in hand.
+  Duration deadline_{};
   std::vector<Time> moved_at_;  // by pool
   // The first request with any worth gives the unit of all prices.
   Price scale_;

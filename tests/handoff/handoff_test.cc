@@ -143,6 +143,20 @@ TEST(Handoffs, UnderATightCapUseFewSecondHostsWithLongCalls) {
   EXPECT_GT(trial.Figure("share_of_optimum"), 0.95);
 }
 
+TEST(Handoffs, ResumeSoonInARegionThatReturns) {
+  Trial trial(Script(9s, absl::StrCat(kClasses, R"(
+      regions.east = { hosts = { cpu = 3, gpu = 2 }, rate = 300, rtt_ms = { west = 20 } }
+      regions.west = { hosts = { cpu = 3, gpu = 2 }, rate = 300 })"),
+                     R"({ at_s = 2, do = "kill", role = "all", region = "west", for_s = 5 })"));
+  trial.FinishAndCheck();
+  Duration first = 1h;
+  for (const RecordRow& row : trial.records()) {
+    if (row.request.due > 7s && row.first_stages > 0 && row.host.region == kWest)
+      first = std::min(first, row.request.due);
+  }
+  EXPECT_LT(Seconds(first), 7.4);
+}
+
 TEST(Handoffs, AreCountedByTheMatchers) {
   Trial trial(Divided(4s, R"({ at_s = 2, for_s = 1, class = "gpu", do = "pause" })"));
   trial.FinishAndCheck();

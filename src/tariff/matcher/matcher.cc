@@ -123,6 +123,7 @@ class Matcher final : public MatcherRole {
   double Placed() const;
   void OnWork(Time now, Peer& gateway, wire::Message&& message);
   void Announce(Time now) override;
+  void AnnounceAndReport(Time now);
   void SendReport(Time now, Duration unless_within = {});
 
   MatcherConfig config_;
@@ -155,6 +156,7 @@ class Matcher final : public MatcherRole {
   // As the gateways were last told.
   bool serving_ = false;
   bool gathering_ = false;
+  bool reported_serving_ = false;
   std::string stands_by_for_;
   int hosts_told_ = 0;
   Duration lag_{};
@@ -273,7 +275,7 @@ void Matcher::Announce(Time now) {
   const bool gathered =
       hosts_since_ != kNever &&
       (serving_ || stalled || hosts_.OthersWork() ||
-       (10 * roster_.usable() >= 9 * roster_.expected() && 10 * roster_.size() >= 9 * Placed()) ||
+       (10 * roster_.Working() >= 9 * roster_.expected() && 10 * roster_.size() >= 9 * Placed()) ||
        now >= hosts_since_ + kGathering);
   const bool serving = budget_->trusted() && gathered && drain_at_ == kNever;
   const bool queues_moved = orders_.queues().Update(now, serving);
@@ -356,7 +358,7 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   }
   if (!message.has_beat()) return OnUplinkMessage(now, peer, message);
   if (from_host || peer.Is(wire::Hello::GATEWAY)) orders_.OnBeat(now, peer);
-  if (from_host) Announce(now);
+  if (from_host) AnnounceAndReport(now);
 }
 
 void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
@@ -386,7 +388,13 @@ void Matcher::OnTick(Time now) {
     }
     surveyed_at_ = now;
   }
+  AnnounceAndReport(now);
+}
+
+// No plan sends a region work until it is known to serve.
+void Matcher::AnnounceAndReport(Time now) {
   Announce(now);
+  if (serving_ && !reported_serving_) SendReport(now, Duration(1));
 }
 
 void Matcher::SendReport(Time now, Duration unless_within) {
@@ -402,6 +410,7 @@ void Matcher::SendReport(Time now, Duration unless_within) {
   report.set_leaving(leaving());
   report.set_version(Number(version()));
   report.set_serving(serving_ || (budget_->trusted() && drain_at_ == kNever && roster_.AwaitsAllowance()));
+  reported_serving_ = report.serving();
   report.set_sent_us(Stamp(now));
   report.set_period_us(period.count());
   books_.Flush(period, report);

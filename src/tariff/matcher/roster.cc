@@ -52,6 +52,14 @@ void Roster::Leave(Time now, const Peer& peer) {
   Refresh(now, place.mapped());
 }
 
+int Roster::Working() const {
+  int working = 0;
+  for (const PoolView& pool : views()) {
+    for (const HostView& host : pool.hosts) working += host.usable || host.resumes ? 1 : 0;
+  }
+  return working;
+}
+
 void Roster::Refresh(Time now, const Peer& peer) {
   if (const auto place = places_.find(peer.link); place != places_.end()) Refresh(now, place->second);
 }

@@ -83,6 +83,8 @@ class Roster {
   int usable() const { return usable_; }
   // Hosts that the policy lets work.
   int expected() const { return expected_; }
+  // Those that are usable, or may be given a request's later stages.
+  int Working() const;
   // Whether some host lacks nothing but an allowance.
   bool AwaitsAllowance() const;
   // Whether most of the hosts that work have timed out of late and come back, as on machines that stall,

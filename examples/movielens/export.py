@@ -1,4 +1,4 @@
-"""Writes the trained scorers as a folder for `tariff-host --models`.
+"""Writes the trained scorers as folders for `tariff-host --models`.
 
 Each ONNX graph holds the catalogue and works out its own features, so a request needs only the
 candidates' ids and the movies that its viewer has seen.
@@ -6,6 +6,7 @@ candidates' ids and the movies that its viewer has seen.
 
 import json
 from collections import defaultdict
+from collections.abc import Collection
 from pathlib import Path
 
 import numpy as np
@@ -14,7 +15,7 @@ import xgboost
 from numpy.typing import NDArray
 from onnx import TensorProto, helper, numpy_helper
 
-from model import ANSWER_ITEMS, DOT_FACTORS, MORE_FACTORS, SCORERS, Catalogue, Model
+from model import ANSWER_ITEMS, DOT_FACTORS, MORE_FACTORS, Catalogue, Model
 
 
 class Graph:
@@ -103,15 +104,17 @@ def forest(graph: Graph, booster: xgboost.Booster, rows: str) -> str:
     return graph.op("Sigmoid", margin)
 
 
-def export(model: Model, folder: Path) -> None:
+def export(model: Model, scorers: Collection[str], products: Collection[str], folder: Path) -> None:
     folder.mkdir()
-    manifest = [f"answer_items = {ANSWER_ITEMS}"]
-    for scorer in SCORERS:
+    manifest = [f"[products.{product}]\nanswer_items = {ANSWER_ITEMS}" for product in products]
+    for scorer in scorers:
         graph = Graph()
         if scorer == "dot":
             score = graph.likeness(model.catalogue.factors[:, :DOT_FACTORS])
         else:
             score = forest(graph, model.trees[scorer], features(graph, model.catalogue, scorer))
         graph.save(score, folder / f"{scorer}.onnx")
-        manifest += [f"[scorers.{scorer}]", f'file = "{scorer}.onnx"', 'inputs.movie = "$id"']
+        for product in products:
+            manifest += [f"[products.{product}.scorers.{scorer}]"]
+            manifest += [f'file = "{scorer}.onnx"', 'inputs.movie = "$id"']
     (folder / "models.toml").write_text("\n".join(manifest) + "\n")

@@ -48,8 +48,8 @@ class ExampleFleet:
         self._await_ready(self.folder / "gateway.log")
         return host
 
-    def apply(self, policy):
-        self._operate("policy", "apply", policy, "--wait")
+    def apply(self, policy, wait=True):
+        self._operate("policy", "apply", policy, *["--wait"] * wait)
 
     def status(self):
         return json.loads(self._operate("status", "--json"))

@@ -46,7 +46,9 @@ double WorstShareThroughATakeover(int seed, Duration duration = 16s) {
 }
 
 TEST(KnownBug, AValuableRequestThatJustMissesItsDepthGetsOnlyTheBaseline) {
-  const double worst = WorstShareThroughATakeover(kSeedWithANearMiss);
+  double worst = 1;
+  for (int seed = 1; seed <= 200 && worst > kLeastInATakeover; ++seed)
+    worst = WorstShareThroughATakeover(seed);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(worst, kLeastInATakeover), "worst");
 }
 

@@ -9,7 +9,7 @@ namespace {
 // The fleet uses about 1.1 cores, and refuses in every tenth of the seconds that count.
 TEST(KnownBug, DepthIsBoughtWhileAShortageOfProcessorTimeRefusesBaselines) {
   Trial trial(Script(9s, "regions.east = { hosts = { gen1 = 24, gen2 = 24, gen3 = 12 }, rate = 3000 }",
-                     R"({ at_s = 3, do = "squeeze", cores = 0.5 })"),
+                     R"({ at_s = 3, do = "squeeze", cores = 0.45 })"),
               {{.machines = sim::Machines::kOne}});
   trial.Finish();
   const double optional = trial.Figure("optional_share_under_pressure");

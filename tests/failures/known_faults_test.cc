@@ -90,14 +90,14 @@ TEST(KnownBug, HostsThatBeginToStallAreReportedAsTheHardLimitForAMoment) {
 }
 
 // A matcher cannot tell a host that stops reading from one that the request has brought down.
-TEST(KnownBug, ASoundRequestThatMeetsThreeHostsWhichFallSilentIsRefusedAsAFailureOfTheRanker) {
+TEST(Reasons, ASoundRequestThatMeetsThreeHostsWhichFallSilentIsNoFailureOfTheRanker) {
   const bool holds = HoldsOnEverySeed(
       Script(5s, "fleet_budget = 0.66" + std::string(kManyCells),
              R"({ at_s = 4, do = "isolate", role = "host", from = "everyone", direction = "in" })"),
       [](const Trial& trial) {
         return std::ranges::count(trial.records(), v1::Refusal::RANKER_FAILED, &RecordRow::reason) == 0;
       });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
+  EXPECT_TRUE(holds);
 }
 
 }  // namespace

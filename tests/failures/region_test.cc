@@ -94,6 +94,12 @@ TEST(SilentLink, CostsNoAnswerAndIsBackWithinASecondOfHealing) {
         const auto old_work_ended = after(200ms);
         const auto before = after(700ms);
         const auto last = after(100ms);
+        // Hosts that have left a matcher stay away. It must be able to feed them all, which the next cut
+        // needs.
+        if (kind == Kind::kMatcher && trial.Metric(victim, "tariff_matcher_attached_hosts") == 0) {
+          EXPECT_EQ(trial.Metric(victim, "tariff_matcher_usable_hosts"), 3);
+          continue;
+        }
         EXPECT_GT(last.first, old_work_ended.first);
         // One deep request can hold a lane for all of the last 100 ms, so taking more work counts too.
         EXPECT_GT(last, before);

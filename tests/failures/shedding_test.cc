@@ -197,7 +197,8 @@ class Understating final : public ValueModel {
 };
 
 // Lanes that the surface's requests kept busy from second 3 on.
-double LanesOf(int surface, const Scenario& scenario, const sim::Options& options) {
+double LanesOf(int surface, const Scenario& scenario, const sim::Options& options,
+               const std::function<void(sim::Simulation&)>& begin = {}) {
   struct Sink final : RunSink {
     void Add(const RecordRow& row) override { surfaces[row.request.id] = row.request.surface; }
     void Add(const GrantRow& row) override {
@@ -209,22 +210,12 @@ double LanesOf(int surface, const Scenario& scenario, const sim::Options& option
     std::map<uint64_t, int> surfaces;
     std::map<uint64_t, double> spent;
   } sink;
-  sim::Simulation(scenario, options, {&sink}).Finish();
+  sim::Simulation run(scenario, options, {&sink});
+  if (begin) begin(run);
+  run.Finish();
   double spent = 0;
   for (const auto& [id, its] : sink.surfaces) spent += its == surface ? sink.spent[id] : 0;
   return spent / Seconds(scenario.duration - 3s);
-}
-
-// The standby does not know the other matcher's requests.
-TEST(KnownBug, WithoutCellsASurfaceWhoseCostsAreUnderstatedPassesItsShare) {
-  sim::Options options = WithBatchShare(0.3);
-  const double honest = LanesOf(kBatch, FeedAndBatch(200, 1000), options);
-  options.wrap_value_model = [](const Node&, ValueModel& truth) {
-    return std::make_unique<Understating>(truth, 4);
-  };
-  const double understated = LanesOf(kBatch, FeedAndBatch(200, 1000), options);
-  EXPECT_NEAR(honest, 0.3 * 6 * 0.9, 0.2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(understated, 1.2 * honest), "understated");
 }
 
 TEST(Shares, ASurfaceWhoseCostsTheValueModelUnderstatesIsHeldToItsShare) {
@@ -236,6 +227,22 @@ TEST(Shares, ASurfaceWhoseCostsTheValueModelUnderstatesIsHeldToItsShare) {
   const double understated = LanesOf(kBatch, FeedAndBatch(200, 1000), options);
   EXPECT_NEAR(honest, 0.3 * 6 * 0.9, 0.2);
   EXPECT_LT(understated, 1.2 * honest);
+}
+
+// One gateway cannot reach the hosts' matcher, and feeds them through its standby.
+TEST(Shares, HoldAcrossTwoMatchersThatFeedTheSameHosts) {
+  const auto split = [](sim::Simulation& run) {
+    run.RunUntil(1s);
+    const std::vector<NodeId> matchers = run.fleet().layout().Find(Kind::kMatcher);
+    const std::vector<NodeId> gateways = run.fleet().layout().Find(Kind::kGateway);
+    run.fleet().engine().paths().SetLoss([=](sim::MachineId from, sim::MachineId to) {
+      const auto parts = [&](int pair) {
+        return std::minmax(from, to) == std::minmax<sim::MachineId>(matchers[pair], gateways[pair]);
+      };
+      return parts(0) || parts(1) ? 1.0 : 0.0;
+    });
+  };
+  EXPECT_NEAR(LanesOf(kBatch, FeedAndBatch(200, 1000), WithBatchShare(0.3), split), 0.3 * 6 * 0.9, 0.2);
 }
 
 // Its baselines take a third of its share, and its requests are worth no depth.

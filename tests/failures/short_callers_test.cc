@@ -186,11 +186,11 @@ double WestsLanesSoonAfterASurgeThatGives(Duration timeout) {
   return lanes;
 }
 
-TEST(KnownBug, ARegionWhoseShortCallersSurgeGetsItsBudgetLate) {
+TEST(ShortCallers, ThatSurgeInAFarRegionGetTheirBudgetAsSoonAsOthers) {
   const double patient = WestsLanesSoonAfterASurgeThatGives(120ms);
   const double brief = WestsLanesSoonAfterASurgeThatGives(25ms);
   EXPECT_GT(patient, 1.5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(brief, 0.85 * patient), "brief");
+  EXPECT_GT(brief, 0.85 * patient);
 }
 
 // Baselines take nine tenths of both regions.

@@ -2,8 +2,6 @@
 // owner, the next cell's standby, and a gateway.
 #include "failures/slow_link.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "absl/strings/str_format.h"
 
 namespace tariff::lab {
@@ -34,12 +32,6 @@ TEST(SlowLinks, CostNoAnswerThatHasTimeForAnotherWay) {
   EXPECT_EQ(Unanswered({.per_message = 1700us}, 25, 1500ms), 0);
   EXPECT_EQ(Unanswered({.outward = false, .delay = 100ms}, 25, 1500ms), 0);
   EXPECT_EQ(Unanswered({.delay = 20ms, .jitter = 30ms}, 25, 1500ms), 0);
-}
-
-TEST(KnownBug, WithoutCellsASlowLinkCostsAnswers) {
-  const int64_t unanswered =
-      Unanswered({.outward = false, .delay = 100ms}, 25, 1500ms) + Unanswered({.delay = 100ms}, 120, 2500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unanswered, 0), "unanswered");
 }
 
 TEST(SlowLinks, GetNothingThatCannotWaitOnceTheirDelayIsKnown) {

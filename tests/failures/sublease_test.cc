@@ -49,11 +49,30 @@ TEST(Subleases, AMatcherThatDiesOrStopsCostsNoBaseline) {
   }
 }
 
-TEST(Subleases, HostsThatGoBackToTheirMatcherOneByOneWorkAtOnce) {
+TEST(Subleases, AShardThatHasItsSecondMatcherToItselfStaysThere) {
   Trial trial(Script(11s, kCapped));
   trial.run().RunUntil(3s);
   const NodeId matcher = BusiestMatcher(trial);
   trial.engine().Kill(matcher);
+  trial.run().RunUntil(5s);
+  trial.engine().Start(matcher);
+  trial.Finish();
+  EXPECT_EQ(trial.Metric(matcher, "tariff_matcher_attached_hosts"), 0);
+  EXPECT_EQ(trial.Metric(matcher, "tariff_serving"), 1);
+  EXPECT_EQ(trial.Unanswered(), 0);
+}
+
+// They have been driven to their third.
+TEST(Subleases, HostsThatGoBackToTheirMatcherOneByOneWorkAtOnce) {
+  Trial trial(Script(11s, "cell_hosts = 5\n" + std::string(kCapped)));
+  trial.run().RunUntil(3s);
+  const NodeId matcher = BusiestMatcher(trial);
+  trial.engine().Kill(matcher);
+  trial.run().RunUntil(4s);
+  for (const NodeId other : trial.run().fleet().layout().Find(Kind::kMatcher)) {
+    if (other != matcher && trial.Metric(other, "tariff_matcher_attached_hosts") > 0)
+      trial.engine().Kill(other);
+  }
   trial.run().RunUntil(5s);
   trial.engine().Start(matcher);
   trial.Finish();

@@ -157,7 +157,7 @@ void CallerRole::OnClose(Time now, LinkId link) {
   thread_links_.OnClose(link);
   Gateway* gateway = gateways_.Find(link);
   if (gateway == nullptr) return;
-  gateway->serving = gateway->opening = false;
+  gateway->serving = gateway->gathering = gateway->opening = false;
   gateways_.Invalidate();
   dispatcher_.Remove(now, *gateway);
   gateways_.Remove(link);
@@ -336,7 +336,7 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
   const bool was_usable = gateway.usable();
   gateway.serving = pulse.serving();
   gateway.onward = std::chrono::milliseconds(pulse.onward_ms());
-  gateway.opening = pulse.opening();
+  gateway.gathering = gateway.opening = pulse.opening();
   gateway.NoteRoom(now, std::chrono::milliseconds(pulse.room_ms()));
   gateway.stated_lag = StatedLag(pulse.lag_ms());
   gateway.shed_share = pulse.shed_share();
@@ -346,8 +346,10 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
     policy_deadline_ = Duration(pulse.deadline_us());
     dispatcher_.SetDeadline(*policy_deadline_);
   }
-  if ((response.tag() & kPingBit) != 0)
+  if ((response.tag() & kPingBit) != 0) {
     gateway.clock.OnEcho(now, static_cast<int64_t>(response.tag() << 1) >> 1);
+    if (gateway.clock.standing().in_doubt()) Ping(now, gateway.link);
+  }
   Directory& directory = directories_[gateway.region];
   if (!pulse.address().empty()) directory.OnName(gateway.address, pulse.address());
   directory.OnGateways(pulse.gateways());

@@ -112,13 +112,16 @@ Gateways::Gateway* Gateways::Next(Time now, Duration time_left, const Rhythm& rh
 Gateways::Gateway* Gateways::Best(Time now, Duration time_left, const Rhythm& rhythm, Filter eligible) {
   Gateway* best = nullptr;
   std::tuple<bool, bool, Duration> best_rank;
+  const bool any_sound = std::ranges::any_of(all_, [&](const auto& gateway) {
+    return gateway->usable() && !gateway->Ejected(now) && !gateway->Doubtful(now, rhythm);
+  });
   for (const auto& gateway : all_) {
     const bool takes = (gateway->serving || gateway->opening) && gateway->heard() && !gateway->retired;
     if (!takes || gateway->way() >= time_left || !eligible(*gateway)) continue;
     // Chance spreads the work of a gateway that has failed over those that are as good.
     const Duration extra = FromMillis(Millis(rhythm.pulse) * random_.Uniform() / 2);
     // A way that leaves a baseline little time is worse than one that is only in doubt.
-    const std::tuple rank(!gateway->serving, gateway->way() + rhythm.pulse > time_left,
+    const std::tuple rank(any_sound && !gateway->serving, gateway->way() + rhythm.pulse > time_left,
                           gateway->Score(now, rhythm) + extra);
     if (best != nullptr && rank >= best_rank) continue;
     best = gateway.get();

@@ -103,9 +103,12 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
   const CellMap::Timing time{time_left, dispatcher_.RhythmOf(call), map.HoldersOf(call.product)};
   Peer* planned = call.attempts.empty() ? ByPlan(now, call, time) : nullptr;
   if (planned != nullptr && !Admits(now, call, planned->region)) planned = nullptr;
-  // A copy has met one fault already, and would not survive another far away.
+  // A copy has met one fault already, and would not survive another far away. So has a request whose caller
+  // had to take a gateway that is still opening.
   const bool stays_near =
-      call.message.work().retry() && map.Nearest(time.product) > PlannedReach(deadline, time_left);
+      parts_.streams.news().opening
+          ? map.HomeReturns()
+          : call.message.work().retry() && map.Nearest(time.product) > PlannedReach(deadline, time_left);
   if (planned != nullptr && !stays_near && map.Roomy(*planned, time)) return planned;
 
   bool shed = false;

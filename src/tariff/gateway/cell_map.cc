@@ -8,15 +8,13 @@
 namespace tariff {
 namespace {
 
-// The standby takes over when it reaches this much more capacity than the owner.
+// The standby takes over when it reaches this many more lanes than the owner. Their capacities would differ
+// by as much by chance, since each measures speeds at other moments.
 constexpr float kTakeOver = 1.2F;
 // A cell is within easy reach if the way there and back leaves time for this many baselines.
 constexpr float kAmpleBaselines = 3;
 // With time for fewer, most would be late.
 constexpr float kFewestBaselines = 1.5F;
-// A stall costs a request its depth. Those above this rank have most to lose, and the rest can fill the
-// lanes.
-constexpr float kNeedsSteadyCell = 0.85F;
 // A matcher that its cell leaves idle gets a first attempt only if no other has the pool.
 constexpr float kIdleShare = 1e-9F;
 constexpr Duration kStrainedFor = FromMillis(3000);
@@ -127,10 +125,13 @@ Peer* CellMap::Active(const std::array<Peer*, 2>& matchers, bool desperate) cons
   const auto [owner, standby] = matchers;
   if (!Takes(standby, desperate)) return Takes(owner, desperate) ? owner : nullptr;
   if (!Takes(owner, desperate)) return standby;
+  // Both are in one region, so one that seems further has a slow link.
+  if (std::chrono::abs(owner->trip() - standby->trip()) > StandingDelay::kLeast)
+    return owner->trip() < standby->trip() ? owner : standby;
   // Two matchers that feed one host cost quality, so the work does not go by chance.
   if (owner->Excess(now_, *standby, rhythm_) > rhythm_.pulse) return standby;
   if (standby->Excess(now_, *owner, rhythm_) > rhythm_.pulse / 5) return owner;
-  return standby->beat.cell().capacity() >= kTakeOver * owner->beat.cell().capacity() ? standby : owner;
+  return standby->beat.cell().lanes() > kTakeOver * owner->beat.cell().lanes() ? standby : owner;
 }
 
 void CellMap::NoteCrowding(Cell& cell) const {
@@ -320,7 +321,7 @@ Peer* CellMap::PickByCapacity(int region, bool wants_steady) {
 }
 
 Peer* CellMap::Pick(int region, const Timing& time, float rank, const WarmProducts::Key& key) {
-  const bool wants_steady = rank > kNeedsSteadyCell;
+  const bool wants_steady = rank > kNeedsSteadyPeer;
   Peer* picked =
       key.hash != 0 && time.product != nullptr ? holders_.PickFor(key, *time.product, region) : nullptr;
   if (picked == nullptr || (wants_steady && regions_[region].few_unsteady && picked->Unsteady(now_))) {

@@ -18,9 +18,6 @@
 
 namespace tariff {
 
-// The dearest requests keep to steady cells only if those have this much of the capacity.
-inline constexpr float kMostlySteady = 0.6F;
-
 // Which matchers have hosts for which product, as their beats say. With several products a gateway links to
 // every matcher, so it finds the scarcest without asking anyone.
 //

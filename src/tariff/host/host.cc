@@ -114,7 +114,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void OnVersion(Time now) override;
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     if (peer.IsControl()) return;
-    beat.set_matcher(matchers_.matcher());
+    matchers_.FillBeat(now, peer, beat);
     beat.set_shard(matchers_.shard());
     beat.set_trusted(matchers_.HasCurrentVersion(now));
     allowance_->FillBeat(now, peer, beat);

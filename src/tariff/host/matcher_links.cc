@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "tariff/membership/groups.h"
+#include "tariff/mesh/tenant_load.h"
 
 namespace tariff {
 namespace {
@@ -41,8 +42,8 @@ void MatcherLinks::OnVersion(Time now) {
 
 void MatcherLinks::OnPeerDown(Time now, const Peer& peer) {
   directory_.OnPeerDown(peer);
+  if (&peer == attached_) orphaned_at_ = now;
   if (&peer == attached_ && capped_) {
-    orphaned_at_ = now;
     for (Peer* other : mesh_.peers()) mesh_.SendBeat(now, *other, /*urgent=*/true);
   }
   if (&peer == attached_) attached_ = nullptr;
@@ -58,6 +59,18 @@ void MatcherLinks::OnMessage(Time now, const Peer& peer, const wire::Message& me
   }
   if (message.has_matcher_lists()) directory_.OnLists(peer, message.matcher_lists());
   if (directory_.revision() != ordered_ || (message.has_beat() && !order_.empty())) wake_at_ = now;
+  if (!message.beat().has_tenants()) return;
+  for (Peer* other : mesh_.peers()) {
+    if (other != &peer && other->beat.has_tenants()) mesh_.SendBeat(now, *other);
+  }
+}
+
+void MatcherLinks::FillBeat(Time now, const Peer& to, wire::Beat& beat) const {
+  beat.set_matcher(matcher());
+  for (const Peer* other : mesh_.peers()) {
+    if (other != &to && other->beat.has_tenants() && Answers(now, other))
+      AddTenantLoad(other->beat.tenants(), 1, *beat.mutable_tenants());
+  }
 }
 
 // Under a cap, a stopped matcher's share is idle until the last of its hosts have left it.
@@ -89,7 +102,17 @@ Peer* MatcherLinks::Find(const std::string& name) const {
 
 bool MatcherLinks::Answers(Time now, const Peer* peer) const {
   if (peer == nullptr || now - peer->heard_at > kMissedBeat) return false;
-  return now - Vigil::kTimeout < asked_at_ || peer->heard_at > asked_at_;
+  return now - Timeout() < asked_at_ || peer->heard_at > asked_at_;
+}
+
+// Where the others are slow to answer too, a move would cure nothing.
+Duration MatcherLinks::Timeout() const {
+  Duration quickest = Duration::max();
+  for (const Peer* peer : mesh_.peers()) {
+    if (peer != attached_ && peer->heard_at > asked_at_ && peer->clock.round_trip().known())
+      quickest = std::min(quickest, peer->clock.round_trip().latest());
+  }
+  return Vigil::Timeout(quickest == Duration::max() ? Duration{} : quickest);
 }
 
 bool MatcherLinks::HasCurrentVersion(Time now) const {
@@ -107,6 +130,9 @@ void MatcherLinks::Reorder() {
   own_key_ = placement.Key(self.name(), "");
   order_.clear();
   for (const size_t index : placement.Order(shard_key_)) order_.push_back(matchers[index]);
+  second_is_spare_ = order_.size() > 1 && std::ranges::none_of(placement.shards(), [&](const auto& shard) {
+                       return matchers[shard.second.home].name == order_[1].name;
+                     });
 }
 
 // The others are asked too, so that it moves only to one that runs, and not at all if everything has stalled.
@@ -129,7 +155,7 @@ void MatcherLinks::Watch(Time now) {
       if (peer != attached_) mesh_.SendBeat(now, *peer, /*urgent=*/true);
     }
   }
-  const Time next = asked_at_ + (asked_others_ ? Vigil::kTimeout : Vigil::kTimeout / 2);
+  const Time next = asked_at_ + (asked_others_ ? Timeout() : Vigil::kTimeout / 2);
   if (next > now) wake_at_ = std::min(wake_at_, next);
 }
 
@@ -165,23 +191,39 @@ void MatcherLinks::Relink(Time now) {
   mesh_.KeepLinks(now, addresses);
 }
 
-// Matchers that start together are granted their shares moments apart. A host that took the first would soon
-// idle again, as it moved to its own.
+// Matchers that start together are reached, catch up and are granted their shares moments apart. Hosts that
+// each took the first would scatter, and under a cap idle again as they moved to their own.
 bool MatcherLinks::AwaitsBetter(Time now, std::span<const Candidate> candidates) {
   const auto taker = std::ranges::find_if(candidates, &Candidate::takes_hosts);
   // One that has just lost its matcher still has work to save.
-  const bool idle = capped_ && attached_ == nullptr && !matcher().empty() && now > orphaned_at_ + kHandshake;
-  if (!idle || taker == candidates.begin() || taker == candidates.end()) {
-    better_until_ = kNever;
+  const bool idle = attached_ == nullptr && !matcher().empty() && now > orphaned_at_ + kHandshake;
+  if (!idle || taker == candidates.end() || taker->name == order_.front().name) {
+    awaiting_since_ = kNever;
     return false;
   }
-  if (better_until_ == kNever) {
-    better_until_ = now + Vigil::kTimeout / 4;
+  if (awaiting_since_ == kNever) {
+    awaiting_since_ = now;
     for (const Candidate& better : std::span(candidates.begin(), taker))
       mesh_.SendBeat(now, *Find(better.name), /*urgent=*/true);
   }
-  if (now < better_until_) wake_at_ = std::min(wake_at_, better_until_);
-  return now < better_until_;
+  const Time until =
+      taker == candidates.begin() ? in_touch_since_ + kHandshake / 4 : awaiting_since_ + kHandshake;
+  if (now < until) wake_at_ = std::min(wake_at_, until);
+  return now < until;
+}
+
+bool MatcherLinks::Shuns(Time now, const Peer& other) const {
+  // Matchers are near, so one that seems far has a slow link.
+  const bool slow = std::ranges::any_of(mesh_.peers(), [&](const Peer* peer) {
+    return peer->beat.takes_hosts() && peer->clock.round_trip().known() &&
+           peer->trip() + StandingDelay::kLeast < other.round_trip();
+  });
+  if (slow || &other == attached_) return slow;
+  // One that has stalled may well again.
+  if (other.hello.name() == stalled_ && now < stalled_at_ + membership::kRegistration) return true;
+  // The whole shard has a matcher to itself, and the two would only change places.
+  return second_is_spare_ && matcher() == order_[1].name && other.beat.cell().stands_by_for() == matcher() &&
+         !Shuns(now, *attached_);
 }
 
 void MatcherLinks::Attach(Time now) {
@@ -195,13 +237,12 @@ void MatcherLinks::Attach(Time now) {
     if (matcher().empty() && now < wanted->second.awaited_until) break;
     const Peer* peer = Find(member.name);
     if (!Answers(now, peer) || (peer->beat.leaving() && !capped_)) continue;
-    // One that has stalled may well again.
-    const bool shunned = fed && attached_->beat.takes_hosts() && member.name == stalled_ &&
-                         now < stalled_at_ + membership::kRegistration;
-    const bool fresh = peer->beat.echo_us() >= Stamp(orphaned_at_);
+    const bool shunned = fed && attached_->beat.takes_hosts() && Shuns(now, *peer);
+    const bool fresh = !capped_ || peer->beat.echo_us() >= Stamp(orphaned_at_);
     candidates.push_back(
         {member.name, true, fresh && peer->beat.takes_hosts() && !shunned && hooks_.can_feed(*peer)});
   }
+  if (in_touch_since_ == kNever && !candidates.empty()) mesh_.Redial(now);
   // A host that was away itself would give up its admission, or its company, for whichever matcher answered
   // first.
   in_touch_since_ = candidates.empty() ? kNever : std::min(in_touch_since_, now);

@@ -35,6 +35,7 @@ class MatcherLinks {
   void OnPeerDown(Time now, const Peer& peer);
   // Sees every message.
   void OnMessage(Time now, const Peer& peer, const wire::Message& message);
+  void FillBeat(Time now, const Peer& to, wire::Beat& beat) const;
   Time NextWake() const;
   void OnWake(Time now);
 
@@ -57,11 +58,14 @@ class MatcherLinks {
 
   Peer* Find(const std::string& name) const;
   bool Answers(Time now, const Peer* peer) const;
+  Duration Timeout() const;
   Time AskAt() const;
   void Reorder();
   void Watch(Time now);
   void Relink(Time now);
   void Attach(Time now);
+  // Whether a host that is being fed should not be there.
+  bool Shuns(Time now, const Peer& other) const;
   bool AwaitsBetter(Time now, std::span<const Candidate> candidates);
 
   MeshRole& mesh_;
@@ -73,6 +77,8 @@ class MatcherLinks {
   // The region's matchers, best first, by that revision of the directory.
   std::vector<membership::Member> order_;
   uint64_t ordered_ = 0;
+  // No shard is placed at the second.
+  bool second_is_spare_ = false;
   uint64_t shard_key_ = 0;
   uint64_t own_key_ = 0;
   bool capped_ = false;
@@ -86,10 +92,10 @@ class MatcherLinks {
   bool asked_others_ = false;
   // When another matcher last gave a sign that its own has failed.
   Time doubted_at_ = kLongAgo;
-  // Under a cap, when the link to its own last closed. What the others said before then may no longer hold.
+  // When the link to its own last closed. Under a cap, what the others said before may no longer hold.
   Time orphaned_at_ = kLongAgo;
-  // It has asked the matchers that it would pass over, and waits for them until then.
-  Time better_until_ = kNever;
+  // When it asked the matchers that it would pass over.
+  Time awaiting_since_ = kNever;
   // Some matcher has answered since then.
   Time in_touch_since_ = kNever;
   // The last one that it left for its silence, and when.

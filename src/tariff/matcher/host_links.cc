@@ -36,6 +36,10 @@ void HostLinks::OnGone(Time now, const Peer& host) {
   Update(now);
 }
 
+bool HostLinks::OnWork(Time now) {
+  return std::exchange(worked_at_, now) < now - kBeatPeriod && !stands_by_for_.empty();
+}
+
 void HostLinks::Update(Time now) {
   std::map<std::string_view, int> counts;
   for (const auto& [link, host] : hosts_) ++counts[host.matcher];
@@ -43,9 +47,11 @@ void HostLinks::Update(Time now) {
   counts[""] = 0;
   const std::string_view other =
       std::ranges::max_element(counts, {}, [](const auto& count) { return count.second; })->first;
-  const bool stands_by = attached_ == 0 && !other.empty();
+  // The few that have left a slow matcher could not take the work that gateways have moved here.
+  const bool in_use = now < worked_at_ + kLinger && other == stands_by_for_ && counts[other] > attached_;
+  const bool stands_by = (attached_ == 0 || in_use) && !other.empty();
   int guests = 0;
-  wake_at_ = kNever;
+  wake_at_ = stands_by && attached_ > 0 ? worked_at_ + kLinger : kNever;
   for (auto& [link, host] : hosts_) {
     const bool own = host.matcher == name_;
     const bool belongs = own || (stands_by && host.matcher == other);

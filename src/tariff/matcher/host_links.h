@@ -17,6 +17,8 @@ class HostLinks {
   // A host that has not been sent the last change is not `current`, and gets no work.
   void OnBeat(Time now, Peer& host, bool current);
   void OnGone(Time now, const Peer& host);
+  // Returns whether it stands by, and has just been turned to.
+  bool OnWork(Time now);
   Time NextWake() const { return wake_at_; }
   void Update(Time now);
 
@@ -39,6 +41,7 @@ class HostLinks {
   std::map<LinkId, Host> hosts_;
   int attached_ = 0;
   std::string stands_by_for_;
+  Time worked_at_ = kLongAgo;
   Time wake_at_ = kNever;
 };
 

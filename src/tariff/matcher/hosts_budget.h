@@ -17,6 +17,7 @@ class MatcherRole : public RouterRole {
 
   // Tells the gateways, if its hosts or its trust have changed what it can serve.
   virtual void Announce(Time now) = 0;
+  virtual bool crowded() const = 0;
 
  protected:
   using RouterRole::RouterRole;

@@ -36,6 +36,16 @@ constexpr Duration kNeedFalls = std::chrono::seconds(5);
 // In lanes. However few the requests, a floor must let one host finish a baseline soon.
 constexpr double kLeastNeed = 0.5;
 
+std::optional<double> MeanShare(const PoolView& pool) {
+  double lanes = 0;
+  double crew = 0;
+  for (const HostView& host : pool.hosts) {
+    lanes += host.rate;
+    crew += host.rate > 0 ? 1 : 0;
+  }
+  return crew > 0 ? std::optional(lanes / crew) : std::nullopt;
+}
+
 class LeasedBudget final : public HostsBudget {
  public:
   LeasedBudget(Time started, MatcherRole& matcher, Roster& roster, uint64_t seed)
@@ -144,6 +154,8 @@ class LeasedBudget final : public HostsBudget {
   Time need_known_at_ = kNever;
   // When a host last brought its work along. The need lags behind that, so the crew stands meanwhile.
   Time joined_at_ = kLongAgo;
+  // When baselines last queued on every host. They cannot spare what a move idles, so it stands then too.
+  Time queued_at_ = kLongAgo;
 };
 
 template <class Visit>
@@ -296,6 +308,7 @@ void LeasedBudget::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
 
 void LeasedBudget::FillWork(Time now, const Peer& host, wire::Work& work) {
   works_.Add(now, {1});
+  if (matcher_.crowded()) queued_at_ = now;
   const auto lessee = lender_.capped() ? lessees_.find(host.link) : lessees_.end();
   if (lessee == lessees_.end() || !lessee->second.told) {
     if (lender_.capped() && std::exchange(stood_in_at_, now) < now - kWindow) Alert(now, host.beat.matcher());
@@ -334,6 +347,15 @@ std::vector<CrewPool> LeasedBudget::Pools(Time now, double lanes) const {
       std::ranges::count_if(lessees_, [](const auto& linked) { return linked.second.member; });
   if (now < joined_at_ + 2 * kNeedRises && members > 0) exposed = lanes / static_cast<double>(members);
   const double baseline_s = 1e-3 * roster_.Baselines(now) / std::max(works_.At(now), 1e-9F);
+  // That is a mean over the pools, each of which runs baselines as fast as its shares allow.
+  double shares = 0;
+  double speeds = 0;
+  for (const PoolView& view : roster_.views()) {
+    for (const HostView& host : view.hosts) {
+      shares += host.rate;
+      speeds += host.rate / view.baseline_pace;
+    }
+  }
   std::vector<CrewPool> pools;
   for (const PoolView& view : roster_.views()) {
     const int hardware = snapshot().FindClass(view.hardware).value_or(0);
@@ -341,7 +363,9 @@ std::vector<CrewPool> LeasedBudget::Pools(Time now, double lanes) const {
     CrewPool& pool = pools.emplace_back();
     pool.wish = wishes[pools.size() - 1];
     pool.price = hardware < plan.class_prices_size() ? plan.class_prices(hardware) : 0;
-    pool.best = std::max(exposed, kUsefulBaselines * baseline_s * host_lanes);
+    const double slowness = shares > 0 ? view.baseline_pace * speeds / shares : 1;
+    pool.best = std::max(exposed, kUsefulBaselines * baseline_s * slowness * host_lanes);
+    if (now < queued_at_ + kWindow) pool.best = MeanShare(view).value_or(pool.best);
     // The failure of a host without baselines refuses nothing, and a thin share would cut its calls short.
     if (!roster_.pools().HasBaselines(static_cast<int>(pools.size()) - 1)) pool.best = host_lanes;
   }

@@ -22,6 +22,8 @@ constexpr Duration kReportPeriod = FromMillis(500);
 // Hosts return one by one, and the first few must not get the whole cell's traffic. The cell waits this long
 // for each next one, which may need a whole round of dialling and then its handshake.
 constexpr Duration kGathering = kRedialPeriod * 8 / 5;
+// And this long while most are missing, as gateways do for most of a region.
+constexpr Duration kLongGathering = std::chrono::seconds(1);
 // Beats with this many gateways take about a tenth of the thread's time. With more, each has fewer.
 constexpr int kGatewaysAPeriod = 250;
 // A matcher that is told to stop goes on serving until its hosts have moved, which takes at most this.
@@ -124,6 +126,7 @@ class Matcher final : public MatcherRole {
   void OnWork(Time now, Peer& gateway, wire::Message&& message);
   void Announce(Time now) override;
   void AnnounceAndReport(Time now);
+  bool crowded() const override { return orders_.crowded(); }
   void SendReport(Time now, Duration unless_within = {});
 
   MatcherConfig config_;
@@ -276,7 +279,7 @@ void Matcher::Announce(Time now) {
       hosts_since_ != kNever &&
       (serving_ || stalled || hosts_.OthersWork() ||
        (10 * roster_.Working() >= 9 * roster_.expected() && 10 * roster_.size() >= 9 * Placed()) ||
-       now >= hosts_since_ + kGathering);
+       now >= hosts_since_ + (2 * roster_.size() < Placed() ? kLongGathering : kGathering));
   const bool serving = budget_->trusted() && gathered && drain_at_ == kNever;
   const bool queues_moved = orders_.queues().Update(now, serving);
   const bool gathering = budget_->trusted() && !gathered && hosts_since_ != kNever && drain_at_ == kNever;
@@ -302,6 +305,9 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   budget_->FillBeat(now, peer, beat);
   if (peer.Is(wire::Hello::HOST)) {
     beat.set_leaving(leaving());
+    orders_.StateTenants(peer, beat);
+    if (hosts_.attached() == 0 && !hosts_.stands_by_for().empty())
+      beat.mutable_cell()->set_stands_by_for(hosts_.stands_by_for());
     beat.set_takes_hosts(beat.takes_hosts() && gateways_ > 0 && !leaving());
     if (hosts_ahead_.Has(peer, *snapshot())) beat.mutable_tip()->Clear();
     return;
@@ -363,6 +369,8 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
 
 void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
   if (gateway.beat_waits) SendBeat(now, gateway);
+  // Only their own matcher has noticed which hosts have fallen silent.
+  if (hosts_.OnWork(now)) orders_.dispatcher().Probe(now, /*zone=*/0, orders_.dispatcher().deadline());
   Order* order = orders_.Open(now, gateway, std::move(message), budget_->trusted());
   if (order == nullptr) return;
   if (books_.DemandHasJumped(now - reported_at_)) SendReport(now);

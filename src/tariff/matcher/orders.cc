@@ -4,6 +4,7 @@
 
 #include "tariff/matcher/probe_match.h"
 #include "tariff/matcher/soonest.h"
+#include "tariff/mesh/tenant_load.h"
 
 namespace tariff {
 namespace {
@@ -52,13 +53,24 @@ void Orders::Survey(Time now) {
   for (const PoolView& pool : roster_.views()) {
     for (const HostView& host : pool.hosts) lanes_ += host.usable || host.resumes ? host.rate : 0;
   }
-  const wire::TenantLoad* partners = &wire::TenantLoad::default_instance();
-  for (const Peer* peer : mesh_.peers()) {
-    if (peer->Is(wire::Hello::MATCHER) && now - peer->heard_at < 3 * kBeatPeriod)
-      partners = &peer->beat.tenants();
+  wire::TenantLoad others;
+  std::vector<Peer*> shared;
+  for (Peer* host : mesh_.peers()) {
+    if (!host->beat.has_tenants() || host->silent() || !roster_.PlaceOf(host->link)) continue;
+    AddTenantLoad(host->beat.tenants(), 1, others);
+    shared.push_back(host);
   }
-  shares_.Survey(now, *mesh_.snapshot(), lanes_, crowded(), *partners);
+  const bool had_load = shares_.has_load();
+  shares_.Survey(now, *mesh_.snapshot(), lanes_, crowded(), others);
+  if (had_load || shares_.has_load()) {
+    for (Peer* host : shared) mesh_.SendBeat(now, *host);
+  }
   absl::erase_if(metering_, [&](LinkId link) { return mesh_.FindPeer(link) == nullptr; });
+}
+
+void Orders::StateTenants(const Peer& host, wire::Beat& beat) const {
+  if (shares_.has_load() && roster_.PlaceOf(host.link))
+    AddTenantLoad(shares_.load(), 1 / static_cast<float>(roster_.size()), *beat.mutable_tenants());
 }
 
 Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trusted) {
@@ -180,7 +192,10 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
   Affinity* affinity = warm_.Recall(now, order, *product);
   std::optional<Trader::Trade> trade;
   if (order.attempts.empty()) {
-    trade = Trade(now, order, roster_.views(), *product, affinity);
+    const float value = order.message.work().value();
+    if (const auto prompt = laggards_.Without(now, roster_.pools(), *product, value, order.due - now))
+      trade = Trade(now, order, *prompt, *product, affinity);
+    if (!trade) trade = Trade(now, order, roster_.views(), *product, affinity);
     MayProbe(now, order, *product, trade);
   }
   // Hosts fail together, so those that have just spoken come first. One whose ranker fails at once looks
@@ -291,6 +306,7 @@ void Orders::OnBeat(Time now, Peer& peer) {
   }
   // A cell's hosts are near, so one that seems far has a slow link.
   dispatcher_.OnHeard(now, peer, peer.beat.received(), peer.round_trip());
+  laggards_.Observe(now, peer);
   if (!peer.beat.scorers().empty()) roster_.OnScorers(now, peer);
   roster_.OnLoad(now, peer, peer.beat.received(), peer.beat.host());
 }

@@ -8,6 +8,7 @@
 #include "tariff/matcher/answer_holding.h"
 #include "tariff/matcher/books.h"
 #include "tariff/matcher/hosts_budget.h"
+#include "tariff/matcher/laggards.h"
 #include "tariff/matcher/order.h"
 #include "tariff/matcher/queues.h"
 #include "tariff/matcher/roster.h"
@@ -23,7 +24,12 @@ class Orders final : private Dispatcher::Hop {
  public:
   // The references outlive it.
   Orders(MeshRole& mesh, Roster& roster, Trader& trader, Books& books, uint64_t seed)
-      : mesh_(mesh), roster_(roster), trader_(trader), books_(books), queues_(roster.pools(), seed) {
+      : mesh_(mesh),
+        roster_(roster),
+        trader_(trader),
+        books_(books),
+        queues_(roster.pools(), seed),
+        laggards_(seed) {
     roster.pools().OnChange([this](Time now) { OnPoolsChanged(now); });
   }
 
@@ -35,6 +41,8 @@ class Orders final : private Dispatcher::Hop {
   void Survey(Time now);
   // For the cell's other matcher.
   const wire::TenantLoad& tenant_load() const { return shares_.load(); }
+  // For the host's other matchers.
+  void StateTenants(const Peer& host, wire::Beat& beat) const;
   Dispatcher& dispatcher() { return dispatcher_; }
   const Dispatcher& dispatcher() const { return dispatcher_; }
   // Of any version so far.
@@ -70,7 +78,10 @@ class Orders final : private Dispatcher::Hop {
     mesh_.SendCancel(at.link, request.message.work());
   }
   void Probe(Time now, Upstream& peer) override { mesh_.SendBeat(now, static_cast<Peer&>(peer), true); }
-  void OnHealth(Time now, Upstream& peer) override { roster_.Refresh(now, static_cast<Peer&>(peer)); }
+  void OnHealth(Time now, Upstream& peer) override {
+    laggards_.Observe(now, static_cast<Peer&>(peer));
+    roster_.Refresh(now, static_cast<Peer&>(peer));
+  }
   void Warn(Time now, OpenRequest& request) override { Refuse(now, static_cast<Order&>(request), true); }
   void Finish(Time now, OpenRequest& request) override {
     auto& order = static_cast<Order&>(request);
@@ -115,6 +126,7 @@ class Orders final : private Dispatcher::Hop {
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kHosts};
   // By the gateway's link and its id for the work.
   absl::flat_hash_map<std::pair<LinkId, uint64_t>, uint64_t> ids_;
+  Laggards laggards_;
   Packer packer_;
   WarmHosts warm_{roster_.pools()};
   // Tails that were sent, and those that bettered the first host's answer.

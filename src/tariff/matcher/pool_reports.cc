@@ -59,6 +59,7 @@ void Pools::Describe(const Market& market, wire::CellLoad& load) const {
     own.set_price(market.PriceOf(index).amount / pool.speed);
   }
   load.set_capacity(capacity);
+  load.set_lanes(allowed);
   load.set_baseline_ms(baselines_a_ms > 0 ? allowed / baselines_a_ms : 0);
   load.set_price(capacity > 0 ? income / capacity : 0);
 }

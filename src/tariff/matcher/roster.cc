@@ -137,6 +137,7 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
   const uint64_t spent_us = load.spent_us() - std::min(load.spent_us(), member.spent_us.value_or(UINT64_MAX));
   if (member.own) pools_[pool].spend.Add(spent_us);
   busy_.Add(now, {static_cast<float>(spent_us) * 1e-3F});
+  if (spent_us > 0) member.slowness.OnWork();
   member.spent_us = load.spent_us();
   market_.OnLoad(now, member.id, load, member.own ? spent_us : 0);
   Refresh(now, found->second);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <functional>
 #include <numeric>
+#include <utility>
 
 namespace tariff {
 namespace {
@@ -29,8 +30,9 @@ Speeds SpeedsOf(const PoolView& pool) {
 }
 
 void Slowness::Observe(Duration period, const HostView& host, const Speeds& pool) {
-  const double kept = std::exp(-Seconds(period) / (host.usable ? kLearningSeconds : kFadingSeconds));
-  const float seen = host.usable ? std::clamp(std::log(pool.brisk / host.speed), 0.F, 2.F) : 0;
+  const bool measured = std::exchange(worked_, false) && host.usable;
+  const double kept = std::exp(-Seconds(period) / (measured ? kLearningSeconds : kFadingSeconds));
+  const float seen = measured ? std::clamp(std::log(pool.brisk / host.speed), 0.F, 2.F) : 0;
   behind_ = std::lerp(seen, behind_, static_cast<float>(kept));
   slow_ = behind_ > (slow_ ? kSlowUntil : kSlowFrom);
 }

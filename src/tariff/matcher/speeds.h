@@ -16,6 +16,8 @@ Speeds SpeedsOf(const PoolView& pool);
 // fades, in about half a minute.
 class Slowness {
  public:
+  // Without that, it may only repeat what it measured before a pause.
+  void OnWork() { worked_ = true; }
   void Observe(Duration period, const HostView& host, const Speeds& pool);
   bool slow() const { return slow_; }
   // How many times slower it is, if an operator should hear of that, or else 0.
@@ -25,6 +27,7 @@ class Slowness {
   // A running mean of the logarithm of how many times slower it is.
   float behind_ = 0;
   bool slow_ = false;
+  bool worked_ = false;
 };
 
 }  // namespace tariff

@@ -76,6 +76,8 @@ void TenantShares::Survey(Time now, const Snapshot& snapshot, float lanes, bool 
   }
 }
 
+bool TenantShares::has_load() const { return !load_.tenants().empty() && load_.all() >= kNoRequests; }
+
 TenantShares::Verdict TenantShares::Judge(Time now, const std::string& tenant, float value) {
   ++use_.requests;
   const auto found = tenant.empty() ? accounts_.end() : accounts_.find(tenant);

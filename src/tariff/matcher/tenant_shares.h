@@ -22,6 +22,8 @@ class TenantShares {
   void Survey(Time now, const Snapshot& snapshot, float lanes, bool crowded,
               const wire::TenantLoad& partners);
   const wire::TenantLoad& load() const { return load_; }
+  // Whether the policy has shares, and requests have come of late.
+  bool has_load() const;
   // A `tenant` is as in `Work`, and may be empty.
   Verdict Judge(Time now, const std::string& tenant, float value);
   // By the forecast. `baseline` is a part of `cost`.

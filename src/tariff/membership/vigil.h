@@ -13,6 +13,8 @@ class Vigil {
  public:
   // Well over the stalls that a busy machine has, since a move under a cap idles the host.
   static constexpr Duration kTimeout = FromMillis(100);
+  // `trip` is what another matcher took to answer.
+  static constexpr Duration Timeout(Duration trip) { return std::max(kTimeout, kUnusual * trip); }
 
   void OnWork(Time now) {
     gap_ += (std::min(now - std::exchange(fed_at_, now), kMissedBeat) - gap_) / kSmoothing;

@@ -54,6 +54,15 @@ void Dialer::OnClose(Time now, LinkId link) {
   wake_at_ = std::min(wake_at_, target->dial_at);
 }
 
+void Dialer::Hasten(Time now) {
+  for (Target& target : targets_) {
+    if (target.link || target.refused_since != kNever) continue;
+    target.dial_at =
+        std::min(target.dial_at, std::max(now, target.dialled_at + kRedialPeriod / kBackOffPart));
+    wake_at_ = std::min(wake_at_, target.dial_at);
+  }
+}
+
 Duration Dialer::Jittered(Duration pause) {
   return FromSeconds(Seconds(pause) * (0.8 + 0.4 * random_.Uniform()));
 }

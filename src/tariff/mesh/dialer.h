@@ -22,6 +22,8 @@ class Dialer {
   std::optional<std::string> OnOpen(LinkId link);
   // The link closed, at either end.
   void OnClose(Time now, LinkId link);
+  // Dials those that were down without further pause, unless it just has. Peers return together.
+  void Hasten(Time now);
   Time NextWake() const { return wake_at_; }
   void OnWake(Time now);
 

@@ -411,16 +411,19 @@ bool Dispatcher::SendOn(Time now, OpenRequest& request, const Upstream* troubled
 
 // Peers fail together. If the next has too, the sender will by then be short of time for another way.
 bool Dispatcher::LeavesLittleTime(Time now, OpenRequest& request) const {
-  const Duration way = Find(Awaited(request)->link)->way();
-  return request.due - now - way - Timeout(RhythmOf(request)) < DeadlineOf(request) / 2;
+  const Upstream& next = *Find(Awaited(request)->link);
+  // A matcher takes a host that is in doubt only if none has spoken.
+  if (kind_ == Peers::kHosts && next.probed_at != kNever && next.read + 1 < next.sent) return true;
+  return request.due - now - next.way() - Timeout(RhythmOf(request)) < DeadlineOf(request) / 2;
 }
 
 void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled) {
   const bool may_answer = request.Has(State::kReplaced);
   CountCasualties(request);
   if (!may_answer && std::max(request.casualties(), request.deaths) >= kMostCasualties) {
-    // Near its deadline, its hosts may only have been slow.
-    if (now + RhythmOf(request).pulse < request.due) request.reason = v1::Refusal::RANKER_FAILED;
+    // Near its deadline, its hosts may only have been slow. Stalls can end the next hop's time well before.
+    const Duration near = std::max(RhythmOf(request).pulse, (request.due - request.started) / 3);
+    if (now + near < request.due) request.reason = v1::Refusal::RANKER_FAILED;
     return Finish(now, request);
   }
   if (now < request.held_until) return requests_.SetResend(request, request.held_until);
@@ -533,6 +536,11 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
   // A bounce says only that there may be a better way.
   if (attempt->state == State::kEnded && reason != v1::Refusal::REASON_UNSPECIFIED) request->reason = reason;
   if (Awaited(*request) != nullptr) return;
+  // With nowhere else to go, the last tries are spread over the time that is left, in case hosts return.
+  if (request->waits && MayPass(reason) && peer.elsewhere >= request->due - now &&
+      request->attempts.size() >= kMostAttempts / 2 &&
+      std::ranges::none_of(request->attempts, &Attempt::open))
+    request->held_until = now + (request->due - now) * std::min<int>(std::ssize(request->attempts), 3) / 5;
   // Hosts whose rankers stall go on speaking, so only the count tells of them.
   const bool from_cell = how == Refused::kStillTrying && request->message.has_work();
   if (from_cell) CountCasualties(*request);

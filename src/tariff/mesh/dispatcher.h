@@ -76,6 +76,8 @@ class Dispatcher {
   // Comes with every message, after the peer's clock has observed it. `read` counts the requests that it has
   // read, and `transit` is how long the message and its cause lay unread further down.
   void OnHeard(Time now, Upstream& peer, uint64_t read, Duration transit = {});
+  // Asks those that have been quiet for a sign of life, at most once a `deadline`.
+  void Probe(Time now, int zone, Duration deadline);
   // Until it answers a probe, and has read all that it was sent.
   void Eject(Time now, Upstream& peer) { Eject(now, peer, rhythm_); }
   // Ejects a host that has failed or been late, for longer each time, as long as half remain.
@@ -170,8 +172,6 @@ class Dispatcher {
   bool LeavesLittleTime(Time now, OpenRequest& request) const;
   // For a request that awaits no attempt.
   void MoveOn(Time now, OpenRequest& request, const Upstream* troubled = nullptr);
-  // Asks those that have been quiet for a sign of life, at most once a `deadline`.
-  void Probe(Time now, int zone, Duration deadline);
   void Review(Time now);
   // Ends the ejections of hosts that were only late.
   void Readmit(Time now);

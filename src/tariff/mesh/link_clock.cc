@@ -23,6 +23,9 @@ constexpr Duration kJitter = FromMillis(5);
 constexpr size_t kDetourTrips = 4;
 constexpr Duration kDetourStep = FromMillis(150);
 constexpr int kDetourPart = 16;
+// Of so many trips over a slow link, two in a row are alike. The first may have met it in part only.
+constexpr int kStandingTrips = 3;
+constexpr Duration kCalm = std::chrono::seconds(2);
 constexpr float kLagMemoryMs = 500;
 constexpr Duration kLagStep = FromMillis(100);
 // A router that others avoid has only beats to go by, and a few of those may all be prompt by chance.
@@ -84,6 +87,25 @@ void Detour::Add(Time now, Duration trip, Duration waits) {
   if (4 * std::ranges::count_if(later, alike) >= 3 * std::ssize(later)) length_ = std::max(length_, found);
 }
 
+void StandingDelay::Add(Time now, Duration trip, Duration usual) {
+  in_doubt_ = false;
+  if (trip - usual <= kLeast) {
+    trip_ = {};
+    // Delay that comes and goes is a queue, which more messages would lengthen.
+    count_ = now < timed_at_ + kCalm ? kStandingTrips : 0;
+    return;
+  }
+  // A trip that began before the last one ended may have met the same stall.
+  if (now - trip < timed_at_) return;
+  const Duration noise = (trip - usual) / kDetourPart;
+  // A link turns slow at one stroke, and no later trip is shorter.
+  if (trip + noise < trip_) trip_ = {};
+  if (++count_ <= kStandingTrips && std::chrono::abs(trip - last_) <= noise) trip_ = std::min(trip, last_);
+  in_doubt_ = count_ < kStandingTrips && trip_ == Duration::zero();
+  last_ = trip;
+  timed_at_ = now;
+}
+
 Duration LinkClock::Observe(Time now, int64_t sent_us) {
   last_sent_us_ = std::clamp(sent_us, -kStampLimit, kStampLimit);
   waited_ = offset_.Add(now, Stamp(now) - last_sent_us_);
@@ -100,6 +122,7 @@ void LinkClock::OnEcho(Time now, int64_t echo_us) {
   echo_us = std::clamp(echo_us, -kStampLimit, kStampLimit);
   const Duration trip(Stamp(now) - echo_us);
   round_trip_.Add(trip);
+  standing_.Add(now, trip, round_trip_.get());
   const Duration their_wait = offset_.at() ? their_offset_.Add(now, last_sent_us_ - echo_us) : Duration{};
   uncharged_.Add(trip - their_wait);
   detour_.Add(now, trip, their_wait + waited_);

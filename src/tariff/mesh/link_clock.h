@@ -107,6 +107,29 @@ class Detour {
   size_t count_ = 0;
 };
 
+// Finds a link that has just turned slow, within two of its round trips. One long trip may have met a stall,
+// so it is timed again at once. A stall is over by then, and a queue has changed.
+class StandingDelay {
+ public:
+  // Above a turn of batching at each end.
+  static constexpr Duration kLeast = FromMillis(15);
+
+  // `usual` is what the link's round trip has been so far.
+  void Add(Time now, Duration trip, Duration usual);
+  // Whether the last trip is to be timed again.
+  bool in_doubt() const { return in_doubt_; }
+  // The round trip of a slow link, and 0 for any other.
+  Duration trip() const { return trip_; }
+
+ private:
+  // The last long trip, when it ended, and how many there have been in a row.
+  Duration last_{};
+  Time timed_at_ = kLongAgo;
+  int64_t count_ = 0;
+  bool in_doubt_ = false;
+  Duration trip_{};
+};
+
 // Tells how long a message waited in buffers, from the sender's stamps and without synchronised clocks:
 // the fastest message so far waited for nothing. The clocks' rates may differ by 0.2%.
 class LinkClock {
@@ -122,6 +145,7 @@ class LinkClock {
   // extra time on the way there for a wait, and takes that off itself.
   Duration UnchargedTrip() const;
   Duration detour() const { return detour_.get(); }
+  const StandingDelay& standing() const { return standing_; }
   // What Observe last returned.
   Duration waited() const { return waited_; }
   // Whether that message was held up by a pause or a cut, and so says nothing of the time since.
@@ -137,6 +161,7 @@ class LinkClock {
   LeastOffset their_offset_;
   RoundTrip uncharged_;
   Detour detour_;
+  StandingDelay standing_;
 };
 
 }  // namespace tariff

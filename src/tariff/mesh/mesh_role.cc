@@ -187,7 +187,10 @@ void MeshRole::OnBeat(Time now, Peer& peer) {
   // A host is awake now anyway, and its matcher reads all its hosts' answers in a few turns.
   const bool due =
       self_.kind() == wire::Hello::HOST && !peer.pulser.owes() && now - peer.beat_at > kHostBeatPeriod / 2;
-  if (peer.beat.urgent() || due) SendBeat(now, peer);
+  const bool sends_work =
+      self_.kind() == wire::Hello::GATEWAY ? peer.Is(wire::Hello::MATCHER) : peer.Is(wire::Hello::HOST);
+  const bool asks = sends_work && peer.beat.has_echo_us() && peer.clock.standing().in_doubt();
+  if (peer.beat.urgent() || due || asks) SendBeat(now, peer, asks);
   if (PassesVersions(peer.hello.kind(), self_.kind()) && signatures_.OnBeat(peer.beat)) {
     for (Peer* other : peers_) SendSignatures(now, *other);
   }

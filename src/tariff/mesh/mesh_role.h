@@ -104,6 +104,8 @@ class MeshRole : public virtual Role {
   void OfferVersion();
   // Keeps one link to each of these addresses, and to no others that it dialled.
   void KeepLinks(Time now, const std::vector<std::string>& addresses);
+  // One peer is back, so the others may be.
+  void Redial(Time now) { dialer_.Hasten(now); }
 
  protected:
   // `self` needs no protocol, version or time.

@@ -17,6 +17,11 @@ constexpr bool LagHasMoved(Duration told, Duration lag, const Rhythm& rhythm) {
   return std::chrono::abs(lag - told) > rhythm.pulse / 3 + std::min(told, lag) / 2;
 }
 
+// A stall costs a request its depth. Those above this rank have most to lose, and the rest can fill the
+// lanes. They keep to steady peers only if those have this much of the capacity, as one of two shards does.
+inline constexpr float kNeedsSteadyPeer = 0.85F;
+inline constexpr float kMostlySteady = 0.4F;
+
 // What a node knows of a peer that it sends requests to.
 struct Upstream {
   LinkId link{};
@@ -72,7 +77,12 @@ struct Upstream {
   Duration round_trip() const { return clock.round_trip().get(); }
   // To a host and back.
   Duration way() const { return round_trip() + onward; }
-  Duration lag() const { return stated_lag + link_lag.get(); }
+  // The round trip, with what it has gained too lately to show there. A link that still brings old messages
+  // may be short of bandwidth.
+  Duration trip() const {
+    return std::max({round_trip(), clock.standing().trip(), clock.backlog() ? clock.waited() : Duration{}});
+  }
+  Duration lag() const { return std::max(stated_lag + link_lag.get(), trip() - round_trip()); }
   bool silent() const { return silent_since != kNever; }
   bool Ejected(Time now) const { return silent() || now < ejected_until; }
   void CountAnswer(Time now) { answered_at[answers++ % answered_at.size()] = now; }

@@ -15,6 +15,8 @@ struct Order : OpenRequest {
   Duration waited{};
   // As the gateway sent them.
   Duration margin{};
+  // Of its earlier casualties, those that its gateway has yet to hear of.
+  uint32_t twins_casualties = 0;
   bool may_bounce = false;
   // Its tenant's share keeps it to the baseline.
   bool over_share = false;

@@ -65,6 +65,8 @@ void Orders::Survey(Time now) {
   if (had_load || shares_.has_load()) {
     for (Peer* host : shared) mesh_.SendBeat(now, *host);
   }
+  absl::erase_if(suspects_,
+                 [&](const auto& one) { return dispatcher_.requests().Find(one.second) == nullptr; });
   absl::erase_if(metering_, [&](LinkId link) { return mesh_.FindPeer(link) == nullptr; });
 }
 
@@ -90,6 +92,8 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
   }
   order.may_bounce = work.may_bounce();
   order.earlier_casualties = StatedCasualties(work.casualties());
+  if (work.retry() && order.earlier_casualties == 0)
+    order.earlier_casualties = order.twins_casualties = CasualtiesOfTwin(work.key());
   order.margin = std::min(Duration(work.margin_us()), longest_deadline_);
   order.layout = work.layout();
   if (size() > kMaxOpen) order.reason = v1::Refusal::TOO_MANY_REQUESTS;
@@ -110,6 +114,12 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
   order.message.mutable_work()->clear_resume();
   books_.OnOrder(now, order, roster_.views(), ProductOf(order)->stocks);
   return &order;
+}
+
+uint32_t Orders::CasualtiesOfTwin(uint64_t key) const {
+  const auto found = suspects_.find(key);
+  const OpenRequest* twin = found != suspects_.end() ? dispatcher_.requests().Find(found->second) : nullptr;
+  return twin != nullptr && !twin->answered() ? std::min(twin->own_casualties, kMostCasualties - 1) : 0;
 }
 
 void Orders::Start(Time now, Order& order) {
@@ -399,7 +409,8 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
   if (!still_trying && !order.answered()) books_.OnUnanswered(now, order, roster_.views());
   wire::Message message;
   message.mutable_reply()->set_provisional(still_trying);
-  message.mutable_reply()->set_casualties(order.own_casualties);
+  message.mutable_reply()->set_casualties(order.own_casualties + order.twins_casualties);
+  if (still_trying && order.own_casualties > 1) suspects_[order.message.work().key()] = order.id;
   // A warning tells hosts that have stopped from those that are only busy.
   const bool stopped = still_trying && std::ranges::any_of(order.attempts, [&](const Attempt& attempt) {
                          const Peer* host = attempt.open() ? mesh_.FindPeer(attempt.link) : nullptr;

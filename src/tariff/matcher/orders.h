@@ -105,6 +105,8 @@ class Orders final : private Dispatcher::Hop {
   void Follow(Time now, Peer& host, wire::Message&& message);
   // Charges the order's tenant for its trade, and sends the work.
   void Deliver(Time now, Order& order, Peer& host);
+  // A caller's copy through another gateway does not know of them.
+  uint32_t CasualtiesOfTwin(uint64_t key) const;
   void ReturnDeposit(Order& order);
   void Refuse(Time now, Order& order, bool still_trying);
   void Forward(Time now, Order& order, wire::Message&& message);
@@ -126,6 +128,8 @@ class Orders final : private Dispatcher::Hop {
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kHosts};
   // By the gateway's link and its id for the work.
   absl::flat_hash_map<std::pair<LinkId, uint64_t>, uint64_t> ids_;
+  // By key, the orders that two hosts have left unanswered.
+  absl::flat_hash_map<uint64_t, uint64_t> suspects_;
   Laggards laggards_;
   Packer packer_;
   WarmHosts warm_{roster_.pools()};

@@ -54,7 +54,7 @@ test-install: deb ## Install from the package and from a git URL, and run each o
 	@tools/install-kubernetes $(BUILD)/kubernetes
 	$(pytest) -m install
 
-test-upgrade: programs $(BUILD)-0.3.0/bin/tariff ## Upgrade a serving fleet of 0.3.0, which is built from the git history
+test-upgrade: programs $(BUILD)-0.3.0/bin/tariff ## Upgrade a serving fleet of 0.3.0, built from the git history; wants 4 idle cores
 	$(pytest) -m upgrade
 
 $(BUILD)-0.3.0/bin/tariff: | packages

@@ -6,7 +6,7 @@ The steps are in [the changelog](../CHANGELOG.md#upgrading-from-030). The figure
 ## The problem
 
 Old and new nodes refuse each other, and an old cell's allowance never ends. An old store first opened with empty floors. So the first region to be upgraded could lease the
-whole cap, while the others spent two thirds of it.
+whole cap, while the others spent two thirds of it. With the changelog's steps, the highest second was 1.263 of the cap.
 
 ## The options
 
@@ -25,6 +25,9 @@ Only the last was built.
 | A node at a time, as from 0.2.0 | 1.021 |
 | The reverse of that | 1.014 |
 | New nodes beside a running old cell | 1.017 |
+
+Three more runs of each, with four or five fleets on six cores, had highest seconds of 1.014 to 1.025. There the changelog's steps failed their test every time: of about 22,000 requests,
+one was late and up to two were refused, each while the caller itself stalled for 13 to 46 ms.
 
 ## Wrong guesses
 

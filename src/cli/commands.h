@@ -20,6 +20,8 @@ void AddStatus(CLI::App& app);
 void AddRankAndExplain(CLI::App& app);
 void AddPolicy(CLI::App& app);
 void AddOverrides(CLI::App& app);
+void AddCaps(CLI::App& app);
+void AddUsage(CLI::App& app);
 void AddModel(CLI::App& app);
 void AddStage(CLI::App& app);
 void AddFit(CLI::App& lab);

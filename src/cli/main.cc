@@ -42,10 +42,12 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", "tariff " TARIFF_VERSION);
   app.require_subcommand(1);
   tariff::cli::AddStatus(app);
+  tariff::cli::AddUsage(app);
   tariff::cli::AddRankAndExplain(app);
   tariff::cli::AddPolicy(app);
   tariff::cli::AddStage(app);
   tariff::cli::AddOverrides(app);
+  tariff::cli::AddCaps(app);
   tariff::cli::AddModel(app);
   tariff::cli::AddCerts(app);
   tariff::cli::AddHost(app);

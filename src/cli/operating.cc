@@ -7,6 +7,7 @@
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
+#include "absl/time/clock.h"
 #include "cli/commands.h"
 #include "tariff/admin/change.h"
 #include "tariff/admin/nodes.h"
@@ -147,6 +148,7 @@ absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const Change
     }
   }
   request->set_sent_after(current->version());
+  request->set_unix_ms(absl::ToUnixMillis(absl::Now()));
   if (absl::Status scoped = CheckProduct(*request, current->policy()); !scoped.ok()) return scoped;
   if (flags.if_version) {
     if (absl::Status set = SetCondition(fleet, *current, *flags.if_version, *request); !set.ok()) return set;

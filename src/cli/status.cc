@@ -9,6 +9,7 @@
 #include "cli/operating.h"
 #include "tariff/admin/nodes.h"
 #include "tariff/admin/text.h"
+#include "tariff/admin/usage_book.h"
 
 namespace tariff::cli {
 namespace {
@@ -50,6 +51,19 @@ void AddStatus(CLI::App& app) {
       return absl::OkStatus();
     }
     if (status.ok()) print(*status, FormatStatus(*status) + FormatNodes(*status));
+    return status.status();
+  });
+}
+
+void AddUsage(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("usage", "Show lane time and worth by product and caller");
+  const auto cost = std::make_shared<std::optional<double>>();
+  command.add_option("--lane-cost", *cost, "What a busy lane costs you an hour")->check(CLI::PositiveNumber);
+  OnRun(command, [cost, print = AddJsonFlag(command), connect = AddFleetFlags(command)] {
+    const absl::StatusOr<Operator> fleet = connect();
+    if (!fleet.ok()) return fleet.status();
+    const absl::StatusOr<wire::FleetStatus> status = fleet->Status("", /*with_nodes=*/true);
+    if (status.ok()) print(*status, FormatUsage(*status, *cost));
     return status.status();
   });
 }

@@ -5,7 +5,7 @@ import re
 import pytest
 
 from harness import ROOT, wait_for
-from operating import FEATURES, ask, await_status, rank
+from operating import FEATURES, ask, await_answers, await_status, rank, samples
 
 SCENARIO = """
 seed = 1
@@ -80,3 +80,26 @@ def test_status_counts_each_product_and_names_one_that_no_host_holds(fleet):
     for command in ("status", "rank", "pin"):
         unknown = fleet.tariff(command, "--product", "more", check=False)
         assert unknown.returncode == 2 and "more" in unknown.stderr
+
+
+def test_usage_charges_each_product_and_caller_what_hosts_spent(fleet):
+    with fleet.load() as rows:
+        await_answers(fleet.find("host"), 200)
+
+    def total(kind, name):
+        return sum(value for node in fleet.find(kind) for key, value in samples(node).items() if name in key)
+
+    assert total("gateway", "tariff_usage_answers_total") == pytest.approx(len(rows), rel=0.05)
+    spent = total("host", "tariff_host_spend_seconds_total")
+    assert total("gateway", "tariff_usage_lane_seconds_total") == pytest.approx(spent, rel=0.1)
+    usage = wait_for(lambda: len(found := ask(fleet, "usage")["usage"]) == 2 and found, "both products")
+    assert {(it["product"], it["caller"]) for it in usage} == {("ads", ""), ("default", "")}
+    assert all(it["worth"] > 0 and 0 < it["answers"] < 40 and 0 < it["lane_seconds"] < 3 for it in usage)
+
+    for gateway in fleet.find("gateway"):
+        gateway.stop()
+        gateway.command.append("--tls")
+        fleet.start(gateway)
+    rank(fleet, *ADS, "--tls")
+    named = re.compile(r"^ads +client( +\S+){5}$", re.MULTILINE)
+    wait_for(lambda: named.search(fleet.tariff("usage", "--lane-cost", 2).stdout), "the caller's name")

@@ -27,7 +27,8 @@ struct Budget {
   bool divided = false;
 };
 
-std::vector<Budget> ListBudgets(const Policy& policy) {
+std::vector<Budget> ListBudgets(Policy policy) {
+  policy.clear_power_caps();
   const LaneTotals lanes = Budgets(policy);
   const LaneTotals shares = BudgetShares(policy);
   const auto stated = [](bool has, double amount) { return has ? std::optional(amount) : std::nullopt; };

@@ -8,6 +8,7 @@
 #include "absl/strings/str_format.h"
 #include "tariff/admin/budgets.h"
 #include "tariff/admin/diff.h"
+#include "tariff/admin/power_caps.h"
 #include "tariff/admin/product_change.h"
 #include "tariff/admin/stage_change.h"
 #include "tariff/policy/floors.h"
@@ -118,6 +119,7 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
       if (request.apply().exact()) return absl::OkStatus();
       KeepProducts(old, policy, kept);
       KeepOverrides(old, policy, kept);
+      KeepPowerCaps(old, policy, kept);
       for (std::string& cut : KeepCuts(old, policy)) kept.Add(std::move(cut));
       return absl::OkStatus();
     case Request::kBudget:
@@ -136,13 +138,14 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
     case Request::kApplyProduct:
     case Request::kRemoveProduct:
       return EditProducts(request, policy, kept);
+    case Request::kSetCap:
+    case Request::kRemoveCap:
+      return EditPowerCaps(request, policy);
     case Request::kRetire:
       return absl::OkStatus();
     case Request::kStage:
     case Request::kMoveStage:
       return absl::InvalidArgumentError("a staged change cannot hold another");
-    case Request::kSetCap:
-    case Request::kRemoveCap:
     case Request::EDIT_NOT_SET:
       break;
   }
@@ -192,9 +195,10 @@ absl::Status CheckRequest(const wire::State& current, const Request& request) {
 }
 
 // A file states every budget, if only by default, so an old one would lift a cut that its author never saw.
-absl::Status CheckBudgets(const Request& request, const wire::State& current) {
+absl::Status CheckBudgets(const Request& request, const wire::State& current, const Policy& next) {
   if (!request.has_apply() || request.apply().exact() || request.has_if_version()) return absl::OkStatus();
-  const std::optional<std::string> raise = FindRaise(current.policy(), request.apply().policy());
+  std::optional<std::string> raise = FindRaise(current.policy(), request.apply().policy());
+  if (const auto cap = ChangedPowerCap(current.policy(), next)) raise = "change the cap " + *cap;
   if (!raise) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat(
       "this would ", *raise, ", which may undo a cut made on purpose; to go ahead, add --if-version ",
@@ -239,6 +243,7 @@ absl::StatusOr<wire::ChangeResult> Edit(const Request& request, Policy& policy) 
   if (status.ok() && HasOpenHost(policy) && !HasOpenHost(next))
     status = absl::InvalidArgumentError("no host would be left to serve");
   if (!status.ok()) return status;
+  BeginPowerCaps(request.unix_ms(), next);
   for (wire::Difference& difference : Diff(policy, next))
     result.mutable_differences()->Add(std::move(difference));
   policy = std::move(next);
@@ -259,7 +264,7 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   if (absl::Status held = ListFreedFloors(request, current.state(), *result); !held.ok()) return held;
   if (absl::Status spared = CheckSparesRollouts(request, current.policy(), *proposal.policy); !spared.ok())
     return spared;
-  if (absl::Status safe = CheckBudgets(request, current.state()); !safe.ok()) return safe;
+  if (absl::Status safe = CheckBudgets(request, current.state(), *proposal.policy); !safe.ok()) return safe;
 
   const uint64_t version = Number(current.version()) + 1;
   // A job that applies one file every hour must not push the real changes out of the history. But a reason
@@ -306,6 +311,7 @@ bool SetsModel(const wire::ChangeRequest& request, const wire::ChangeResult& res
 void ClearOverrides(Policy& policy) {
   policy.clear_drained();
   policy.clear_price_floors();
+  policy.clear_power_caps();
   for (Policy::Product& table : Tables(policy)) {
     ClearOverrides(table);
     SetTable(std::move(table), policy);

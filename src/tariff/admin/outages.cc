@@ -20,6 +20,7 @@ namespace {
 using Policy = wire::Policy;
 
 Policy WithoutCuts(const Policy& before, Policy policy) {
+  *policy.mutable_power_caps() = before.power_caps();
   policy.set_host_budget(std::max(policy.host_budget(), before.host_budget()));
   policy.set_fleet_budget(std::max(policy.fleet_budget(), before.fleet_budget()));
   if (!before.has_fleet_budget_lanes()) policy.clear_fleet_budget_lanes();

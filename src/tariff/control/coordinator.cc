@@ -8,6 +8,7 @@
 #include "tariff/admin/metrics.h"
 #include "tariff/admin/nodes.h"
 #include "tariff/admin/permission.h"
+#include "tariff/admin/power_caps.h"
 #include "tariff/admin/price_moves.h"
 #include "tariff/admin/product_change.h"
 #include "tariff/admin/response.h"
@@ -192,7 +193,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   }
   void Restore(Time now, LinkId link, const std::string& author, const wire::AdminRequest& request);
   void Govern(Time now);
-  void MoveRollouts(Time now);
+  void MakeDueChange(Time now);
   std::optional<wire::State> Replan(Time now, const Election::Hearing& hearing);
   void Publish(Time now, wire::State next, const Election::Hearing& hearing);
   bool HearsPlanner(Time now) const { return colleagues_.HearsPlanner(now); }
@@ -417,6 +418,7 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
       reports_.Fill(now, view);
       ListNodes(*snapshot(), view, *response.mutable_status());
       ListInventories(now, reports_, *response.mutable_status());
+      reports_.usage().Describe(now, *response.mutable_status());
     }
     return desk_.Respond(link, request.tag(), std::move(response));
   }
@@ -569,7 +571,7 @@ void MeshCoordinator::Govern(Time now) {
     next.set_challenge(next.version());
     return Write(now, version(), std::move(next));
   }
-  if (IsPlanner() && !desk_.changing()) MoveRollouts(now);
+  if (IsPlanner() && !desk_.changing()) MakeDueChange(now);
   if (!IsPlanner() || (ChangeUnderWay(now) && now - unopposed_at_ < kLongestYield)) return;
   std::optional<wire::State> next = now < warm_at_ ? std::nullopt : Replan(now, hearing);
   if (auto caps = leasing_.ProposeFloors(now, next.has_value())) {
@@ -579,10 +581,13 @@ void MeshCoordinator::Govern(Time now) {
   if (next) Publish(now, *std::move(next), hearing);
 }
 
-void MeshCoordinator::MoveRollouts(Time now) {
-  std::optional<wire::ChangeRequest> move = stages_.Decide(now);
+void MeshCoordinator::MakeDueChange(Time now) {
+  const int64_t unix_ms = config_.unix_ms ? config_.unix_ms() : snapshot()->state().change().unix_ms();
+  std::optional<wire::ChangeRequest> move =
+      now < warm_at_ ? std::nullopt : DuePowerCap(unix_ms, snapshot()->state());
+  if (!move) move = stages_.Decide(now);
   if (!move) return;
-  move->set_unix_ms(config_.unix_ms ? config_.unix_ms() : snapshot()->state().change().unix_ms());
+  move->set_unix_ms(unix_ms);
   wire::AdminRequest request;
   *request.mutable_change() = *std::move(move);
   desk_.OnRequest(now, LinkId{}, {Credential::Kind::kOperator, kStageAuthor}, request);

@@ -28,6 +28,10 @@ void ReportBook::Add(Time now, const wire::GatewayReport& report) {
   if (gateways_.size() >= kMaxEntries && !gateways_.contains(key)) return;
   Gateway& entry = gateways_[key];
   products_.Add(now, report);
+  // Its sums must not count again if it has come by two ways.
+  const size_t digest =
+      report.usage().empty() ? 0 : std::hash<std::string>()(report.usage(0).SerializeAsString());
+  if (digest == 0 || std::exchange(entry.usage_digest, digest) != digest) usage_.Add(now, report);
   entry.report = report;
   entry.at = now;
 }

@@ -7,6 +7,7 @@
 
 #include "tariff/admin/product_book.h"
 #include "tariff/admin/status.h"
+#include "tariff/admin/usage_book.h"
 #include "tariff/control/matcher_book.h"
 #include "tariff/control/pool_book.h"
 #include "tariff/wire/report.pb.h"
@@ -38,11 +39,13 @@ class ReportBook {
   using GatewayCounts = google::protobuf::RepeatedPtrField<wire::GatewayCount>;
   std::optional<GatewayCounts> RecountGateways(const Snapshot& snapshot, Time since) const;
   void Fill(Time now, FleetView& view) const;
+  const UsageBook& usage() const { return usage_; }
 
  private:
   struct Gateway {
     wire::GatewayReport report;
     Time at = kLongAgo;
+    size_t usage_digest = 0;
   };
 
   void NoteReport(Time now);
@@ -54,6 +57,7 @@ class ReportBook {
   // By region, the highest `gateways` that a policy has had.
   std::map<std::string, uint32_t> most_gateways_;
   ProductBook products_;
+  UsageBook usage_;
   // The first and the last of the reports that have come without a break.
   Time listening_since_ = kNever;
   Time heard_at_ = kLongAgo;

@@ -51,6 +51,7 @@ void Calls::Start(Time now, Inquiry& call, const Pipeline& pipeline, const std::
   if (pressed && !work.study().holdout() && !work.study().has_explored_depth())
     parts_.streams.OnRanked(now, call.caller.stream, work.request(), call.rank);
   if (!tenant.empty()) work.set_tenant(std::move(tenant));
+  call.usage = &usage_.Of(pipeline, caller);
   // A matcher cannot tell a short request from one that a long way has left as little time.
   if (dispatcher_.IsShort(call)) work.mutable_request()->set_time_left_us(call.timeout.count());
   call.waits = call.waits && !cells(now).LongEmpty(now, cells(now).HoldersOf(call.product));
@@ -231,6 +232,11 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   wire::Message message;
   if (!reply.provisional()) {
     call->lane_time = Duration(reply.lane_us());
+    const wire::Work& work = call->message.work();
+    call->usage->answers += 1;
+    call->usage->lane_seconds += Seconds(call->lane_time);
+    if (std::cmp_less(reply.depth(), work.gain_size()))
+      call->usage->worth += std::max(work.value() * work.gain(static_cast<int>(reply.depth())), 0.F);
     message.mutable_response()->set_allocated_answer(reply.release_answer());
     return Respond(now, static_cast<Inquiry&>(*dispatcher_.Close(*call)), std::move(message));
   }

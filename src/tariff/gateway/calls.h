@@ -11,6 +11,7 @@
 #include "tariff/gateway/starved_cells.h"
 #include "tariff/gateway/streams.h"
 #include "tariff/gateway/tally.h"
+#include "tariff/gateway/usage.h"
 #include "tariff/mesh/dispatcher.h"
 
 namespace tariff {
@@ -35,6 +36,8 @@ struct Inquiry : OpenRequest {
   int region = -1;
   // As its final reply states it.
   Duration lane_time{};
+  // Set once it has started.
+  Usage::Sums* usage = nullptr;
   // What to say if nothing better comes in time.
   std::unique_ptr<v1::Answer> baseline;
 };
@@ -84,6 +87,8 @@ class Calls final : private Dispatcher::Hop {
   const Pressure& pressure(int region) const { return pressures_.at(region); }
   // The share of requests that no region has the processor time for.
   float Shed(Time now);
+  Usage& usage() { return usage_; }
+  const Usage& usage() const { return usage_; }
 
  private:
   Upstream* Choose(Time now, OpenRequest& request) override;
@@ -124,6 +129,7 @@ class Calls final : private Dispatcher::Hop {
   std::optional<int> home_;
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kRouters};
   Standings standings_;
+  Usage usage_;
   std::array<Pressure, kMaxRegions> pressures_;
   StarvedCells starved_cells_;
   Time pressed_until_ = kLongAgo;

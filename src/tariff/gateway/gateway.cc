@@ -351,6 +351,7 @@ void Gateway::SendReport(Time now) {
       (*report.mutable_pressure())[name] = level;
   }
   estimators_.FlushArms(now, report);
+  calls_.usage().Flush(now, report);
   Identify(message);
   if (config_.thread > 0) return config_.process->Deposit(config_.thread, report);
   if (config_.process) config_.process->Complete(report);
@@ -360,6 +361,7 @@ void Gateway::SendReport(Time now) {
 void Gateway::Collect(MetricSink& sink) const {
   CollectBasics(sink, calls_.size());
   tally_.Collect(sink);
+  calls_.usage().Collect(sink);
   estimators_.Collect(sink);
   sink.Counter("tariff_gateway_retries_total", "Requests sent to another matcher.",
                static_cast<double>(calls_.dispatcher().resends()));

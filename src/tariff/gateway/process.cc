@@ -21,6 +21,7 @@ void AddCounts(wire::GatewayReport& sum, const wire::GatewayReport& more) {
   AddTraffic(sum, more);
   sum.set_refusals(sum.refusals() + more.refusals());
   sum.mutable_arms()->MergeFrom(more.arms());
+  sum.mutable_usage()->MergeFrom(more.usage());
   for (const auto& [region, count] : more.routed()) (*sum.mutable_routed())[region] += count;
   for (const wire::ProductTraffic& traffic : more.products()) {
     const auto same =

@@ -5,6 +5,35 @@
 #include "tariff/policy/named.h"
 
 namespace tariff {
+namespace {
+
+constexpr double kNone = std::numeric_limits<double>::infinity();
+
+// The tightest in each unit, of a budget and of its power caps that have begun.
+struct Limit {
+  double share = 1;
+  double lanes = kNone;
+};
+
+// Visits each region's figure, and last the fleet's.
+void ForEachLimit(const wire::Policy& policy, LaneTotals& totals, const auto& visit) {
+  const auto capped = [&](const std::string& region, Limit limit) {
+    for (const wire::Policy::PowerCap& cap : policy.power_caps()) {
+      if (cap.region() != region || cap.start() != 0) continue;
+      if (cap.has_share()) limit.share = std::min(limit.share, cap.share());
+      if (cap.has_lanes()) limit.lanes = std::min(limit.lanes, cap.lanes());
+    }
+    return limit;
+  };
+  for (int index = 0; const wire::Policy::Region& region : policy.regions())
+    visit(
+        totals.regions[index++],
+        capped(region.name(), {region.budget(), region.has_budget_lanes() ? region.budget_lanes() : kNone}));
+  visit(totals.fleet, capped("", {policy.fleet_budget(),
+                                  policy.has_fleet_budget_lanes() ? policy.fleet_budget_lanes() : kNone}));
+}
+
+}  // namespace
 
 uint32_t ExpectedHosts(const wire::Policy& policy, int region, int hardware) {
   const wire::Policy::Region& home = policy.regions(region);
@@ -34,14 +63,8 @@ LaneTotals AllLanes(const wire::Policy& policy) {
 }
 
 LaneTotals BudgetsFor(const wire::Policy& policy, LaneTotals lanes) {
-  for (int index = 0; index < policy.regions_size(); ++index) {
-    const wire::Policy::Region& region = policy.regions(index);
-    lanes.regions[index] *= region.budget();
-    if (region.has_budget_lanes())
-      lanes.regions[index] = std::min(lanes.regions[index], region.budget_lanes());
-  }
-  lanes.fleet *= policy.fleet_budget();
-  if (policy.has_fleet_budget_lanes()) lanes.fleet = std::min(lanes.fleet, policy.fleet_budget_lanes());
+  ForEachLimit(policy, lanes,
+               [](double& all, Limit limit) { all = std::min(all * limit.share, limit.lanes); });
   return lanes;
 }
 
@@ -49,29 +72,19 @@ LaneTotals Budgets(const wire::Policy& policy) { return BudgetsFor(policy, AllLa
 
 LaneTotals BudgetShares(const wire::Policy& policy) {
   LaneTotals shares = AllLanes(policy);
-  for (int index = 0; index < policy.regions_size(); ++index) {
-    const wire::Policy::Region& region = policy.regions(index);
-    shares.regions[index] = std::min(
-        region.budget(), region.has_budget_lanes() ? region.budget_lanes() / shares.regions[index] : 1);
-  }
-  shares.fleet = std::min(policy.fleet_budget(),
-                          policy.has_fleet_budget_lanes() ? policy.fleet_budget_lanes() / shares.fleet : 1);
+  ForEachLimit(policy, shares,
+               [](double& all, Limit limit) { all = std::min(limit.share, limit.lanes / all); });
   return shares;
 }
 
 std::vector<std::optional<double>> CapLanes(const wire::Policy& policy) {
-  constexpr double kNone = std::numeric_limits<double>::infinity();
   std::vector<std::optional<double>> caps;
-  const auto add = [&](double share, double expected, double stated) {
-    const double lanes = std::min(share < policy.host_budget() ? share * expected : kNone, stated);
+  LaneTotals expected = AllLanes(policy);
+  ForEachLimit(policy, expected, [&](double all, Limit limit) {
+    const double lanes =
+        std::min(limit.share < policy.host_budget() ? limit.share * all : kNone, limit.lanes);
     caps.push_back(lanes < kNone ? std::optional(lanes) : std::nullopt);
-  };
-  const LaneTotals expected = AllLanes(policy);
-  for (int index = 0; const wire::Policy::Region& region : policy.regions())
-    add(region.budget(), expected.regions[index++],
-        region.has_budget_lanes() ? region.budget_lanes() : kNone);
-  add(policy.fleet_budget(), expected.fleet,
-      policy.has_fleet_budget_lanes() ? policy.fleet_budget_lanes() : kNone);
+  });
   return caps;
 }
 

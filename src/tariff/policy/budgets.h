@@ -18,8 +18,8 @@ struct LaneTotals {
 uint32_t ExpectedHosts(const wire::Policy& policy, int region, int hardware);
 // The lanes of all those hosts.
 LaneTotals AllLanes(const wire::Policy& policy);
-// The tighter of each budget's share and its lanes: in lanes for these hosts or the expected ones, and as a
-// share.
+// The tighter of each budget's share and its lanes, and of its power caps: in lanes for these hosts or the
+// expected ones, and as a share.
 LaneTotals BudgetsFor(const wire::Policy& policy, LaneTotals lanes);
 LaneTotals Budgets(const wire::Policy& policy);
 LaneTotals BudgetShares(const wire::Policy& policy);

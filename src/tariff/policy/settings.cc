@@ -9,6 +9,7 @@
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "absl/time/time.h"
 #include "tariff/economy/catalog.h"
 
 namespace tariff {
@@ -135,6 +136,17 @@ void ListFleet(const Policy& policy, std::vector<Setting>& out) {
   }
 }
 
+void ListPowerCaps(const Policy& policy, std::vector<Setting>& out) {
+  for (const auto& cap : policy.power_caps()) {
+    const std::string table = "caps." + FormatKey(cap.name());
+    if (!cap.region().empty()) out.push_back({table, "region", Quote(cap.region())});
+    if (cap.has_share()) out.push_back({table, "budget", FormatNumber(cap.share())});
+    if (cap.has_lanes()) out.push_back({table, "budget_lanes", FormatNumber(cap.lanes())});
+    if (cap.start() != 0) out.push_back({table, "from", FormatTime(cap.start())});
+    if (cap.end() != 0) out.push_back({table, "until", FormatTime(cap.end())});
+  }
+}
+
 std::string Format(const std::vector<Setting>& settings) {
   std::string text;
   std::string table;
@@ -147,6 +159,10 @@ std::string Format(const std::vector<Setting>& settings) {
 }
 
 }  // namespace
+
+std::string FormatTime(int64_t unix_seconds) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixSeconds(unix_seconds), absl::UTCTimeZone());
+}
 
 std::vector<Setting> ListSettings(const Policy& policy) {
   std::vector<Setting> out;
@@ -172,6 +188,7 @@ std::vector<Setting> ListSettings(const Policy& policy) {
     ListTables(product, table + ".", out);
   }
   ListFleet(policy, out);
+  ListPowerCaps(policy, out);
   return out;
 }
 

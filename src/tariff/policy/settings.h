@@ -32,6 +32,7 @@ std::string FormatProduct(const wire::Policy::Product& product);
 
 // The shortest text that reads back as `number`.
 std::string FormatNumber(double number);
+std::string FormatTime(int64_t unix_seconds);
 // In quotes, with anything unprintable escaped.
 std::string Quote(const std::string& text);
 // Quoted only if TOML needs that.

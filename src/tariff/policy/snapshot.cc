@@ -263,6 +263,7 @@ void Snapshot::CutRegion(int region, wire::State& slice) const {
   wire::Policy& part = *slice.mutable_policy();
   ExpectListedHosts(policy(), part);
   part.set_fleet_budget(policy().fleet_budget());
+  *part.mutable_power_caps() = policy().power_caps();
   if (policy().has_fleet_budget_lanes()) part.set_fleet_budget_lanes(policy().fleet_budget_lanes());
   for (const wire::Cap& whole : state_->caps()) {
     wire::Cap& cap = *slice.add_caps();

@@ -106,8 +106,9 @@ class Checker : FaultFinder {
 
   std::optional<PolicyFault> Run() {
     // Each part may rely on those before it.
-    for (const auto part : {&Checker::Lists, &Checker::Numbers, &Checker::Products, &Checker::Classes,
-                            &Checker::Regions, &Checker::Cells, &Checker::Hosts, &Checker::Floors}) {
+    for (const auto part :
+         {&Checker::Lists, &Checker::Numbers, &Checker::Products, &Checker::Classes, &Checker::Regions,
+          &Checker::Cells, &Checker::Hosts, &Checker::Floors, &Checker::PowerCaps}) {
       (this->*part)();
       if (failed()) break;
     }
@@ -321,6 +322,23 @@ class Checker : FaultFinder {
     }
   }
 
+  void PowerCaps() {
+    constexpr int kMost = 256;
+    // The end of the year 9999.
+    constexpr int64_t kLatest = 253'402'300'799;
+    NamedList("caps", policy_.power_caps(), 0, kMost);
+    for (const Policy::PowerCap& cap : policy_.power_caps()) {
+      if (!cap.region().empty())
+        Refers({"caps", cap.name(), "region"}, policy_.regions(), "region", cap.region());
+      cap.has_lanes() ? Lanes({"caps", cap.name(), "budget_lanes"}, cap.lanes())
+                      : Share({"caps", cap.name(), "budget"}, cap.share());
+      if (std::min(cap.start(), cap.end()) < 0 || std::max(cap.start(), cap.end()) > kLatest)
+        Fail({"caps", cap.name()}, "its times must lie in the years 1970 to 9999");
+      if (cap.end() != 0 && cap.end() <= cap.start())
+        Fail({"caps", cap.name(), "until"}, "must be after its start");
+    }
+  }
+
   const Policy& policy_;
   std::span<const ListedProduct> listed_;
   bool whole_;
@@ -344,13 +362,20 @@ std::optional<PolicyFault> FindFault(const Policy& policy, Extent extent) {
 }
 
 std::optional<PolicyFault> FindEmptyBudget(const Policy& policy) {
-  const std::vector<std::optional<double>> caps = CapLanes(policy);
+  // Nobody would be there to see a cap fail as it begins.
+  Policy later = policy;
+  for (Policy::PowerCap& cap : *later.mutable_power_caps()) cap.clear_start();
+  const std::vector<std::optional<double>> caps = CapLanes(later);
   const auto scope = static_cast<int>(std::ranges::find(caps, std::optional(0.0)) - caps.begin());
   if (!policy.cells().empty() || scope > policy.regions_size()) return std::nullopt;
   PolicyFault fault{{"fleet_budget"},
                     "is a share of the hosts that the policy expects, and it expects none; give each region "
                     "its `hosts`, or state the budget in lanes"};
   if (scope < policy.regions_size()) fault.path = {"regions", policy.regions(scope).name(), "budget"};
+  for (const Policy::PowerCap& cap : policy.power_caps()) {
+    if (cap.has_share() && PlaceOf(policy.regions(), cap.region()).value_or(policy.regions_size()) == scope)
+      fault.path = {"caps", cap.name(), "budget"};
+  }
   return fault;
 }
 

@@ -129,6 +129,7 @@ RemoteRanking::RemoteRanking(const v1::RankRequest& request, const Catalog& cata
   request_.set_user_id(request.user_id());
   request_.set_affinity_key(request.affinity_key());
   request_.set_surface(request.surface());
+  if (!request.traceparent().empty()) request_.set_traceparent(request.traceparent());
   *request_.mutable_features() = request.features();
   if (const auto own = ranker.products().find(catalog.product()); own != ranker.products().end()) {
     if (answer_items_ == 0) answer_items_ = own->second.answer_items();

@@ -9,6 +9,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "absl/time/civil_time.h"
 #include "absl/types/span.h"
 #include "tariff/policy/settings.h"
 #include "tariff/policy/validate.h"
@@ -71,6 +72,16 @@ class Value {
       Fail(absl::StrCat("must be a whole number from 0 to ", UINT32_MAX, ", not ", FormatNumber(number)));
     }
     return static_cast<uint32_t>(number);
+  }
+  // In Unix seconds, or 0 if it is absent.
+  int64_t Moment() const {
+    if (node_ == nullptr) return 0;
+    const std::optional<toml::date_time> it = node_->value<toml::date_time>();
+    if (!it || !it->offset)
+      Fail("must be a time with its zone and no quotes, such as 2030-07-01T16:00:00-05:00");
+    const absl::CivilSecond civil(it->date.year, it->date.month, it->date.day, it->time.hour,
+                                  it->time.minute - it->offset->minutes, it->time.second);
+    return civil - absl::CivilSecond(1970);
   }
 
  private:

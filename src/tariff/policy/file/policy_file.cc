@@ -59,7 +59,19 @@ void ReadCell(const Value& entry, Policy::Cell& cell) {
   }
 }
 
+void ReadPowerCap(const Value& entry, Policy::PowerCap& cap) {
+  entry.AllowOnly({"region", "budget", "budget_lanes", "from", "until"});
+  cap.set_name(entry.key());
+  cap.set_region(entry["region"].Text(""));
+  const Value lanes = entry["budget_lanes"];
+  if (lanes && entry["budget"]) lanes.Fail("give either this or `budget`");
+  lanes ? cap.set_lanes(lanes.Number()) : cap.set_share(entry["budget"].Number());
+  cap.set_start(entry["from"].Moment());
+  cap.set_end(entry["until"].Moment());
+}
+
 void ReadOverrides(const Value& file, Policy& policy) {
+  for (const Value& entry : file["caps"].Members()) ReadPowerCap(entry, *policy.add_power_caps());
   for (const Value& name : file["drained"].Items()) policy.add_drained(name.Text());
   for (const Value& entry : file["price_floors"].Members()) {
     const std::vector<std::string> parts = absl::StrSplit(entry.key(), '/');
@@ -87,7 +99,7 @@ Policy ReadPolicy(const Value& file) {
       ReadProduct(file, std::string(kDefaultProduct),
                   {"format", "host_budget", "fleet_budget", "fleet_budget_lanes", "max_abroad_share",
                    "sample_share", "drained", "retired", "surface_weights", "product_weights", "price_floors",
-                   "shares", "products", "classes", "regions", "cells"});
+                   "shares", "products", "classes", "regions", "cells", "caps"});
   top.clear_deadline_ms();
   Policy policy;
   SetTable(std::move(top), policy);

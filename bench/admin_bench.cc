@@ -124,7 +124,7 @@ void MakeFleetStatus(benchmark::State& state) {
     report.set_layout(fleet->pipelines().first().catalog().layout());
     report.mutable_answers()->Resize(fleet->pipelines().first().catalog().depth_count(), 1);
     for (const auto& hardware : fleet->policy().classes()) report.add_pools()->set_hardware(hardware.name());
-    view.cells.push_back({&report, {}});
+    view.matchers.push_back({&report, {}});
   }
   for (int index = 0; index < kGateways; ++index) {
     wire::GatewayReport& report = gateways[index];

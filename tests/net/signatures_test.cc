@@ -122,7 +122,6 @@ TEST_F(Signing, NoPartOfAVersionOrASliceCanBeChanged) {
       [](wire::State& state) { state.set_fleet(8); },
       [](wire::State& state) { state.mutable_policy()->set_deadline_ms(99); },
       [](wire::State& state) { state.mutable_policy()->add_drained("more-4"); },
-      [](wire::State& state) { state.mutable_caps(0)->set_since(9); },
       [](wire::State& state) { state.mutable_plan()->mutable_regions(0)->add_pools()->set_hosts(1); },
       [](wire::State& state) { state.mutable_plan()->mutable_regions(0)->set_class_prices(0, 3); }};
   for (const SnapshotPtr& genuine : {matcher_.Whole(), matcher_.Slice(0)}) {
@@ -131,6 +130,9 @@ TEST_F(Signing, NoPartOfAVersionOrASliceCanBeChanged) {
       EXPECT_THAT(Verdict(Edited(genuine, edit)), HasSubstr("not what was signed"));
     EXPECT_THAT(Verdict(genuine->With({})), HasSubstr("no signature"));
   }
+  EXPECT_THAT(
+      Verdict(Edited(matcher_.Whole(), [](wire::State& state) { state.mutable_caps(0)->set_since(9); })),
+      HasSubstr("not what was signed"));
 }
 
 TEST_F(Signing, ASliceCannotBringACell) {

@@ -84,6 +84,7 @@ class Matcher final : public MatcherRole {
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnVersion(Time now) override;
   void OnRead(Time now) override;
+  void KeepUplinks(Time now);
   void OnResume(Time now) override;
   void OnPartialRead(Time now) override { budget_->OnRead(now, /*partial=*/true); }
   SnapshotPtr StateFor(const Peer& peer) const override {
@@ -171,6 +172,7 @@ class Matcher final : public MatcherRole {
   Time started_at_;
   Time surveyed_at_;
   Time reported_at_;
+  Time cut_off_at_ = kNever;
 };
 
 bool Matcher::OnPeerUp(Time now, Peer& peer) {
@@ -378,6 +380,20 @@ void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
   orders_.Start(now, *order);
 }
 
+// A matcher without hosts may have no gateway either, through which it could report.
+void Matcher::KeepUplinks(Time now) {
+  cut_off_at_ = ReachesControl(now) || gateways_ > 0 ? kNever : std::min(cut_off_at_, now);
+  std::vector<std::string> addresses = config_.coordinators;
+  const auto own = std::ranges::find(listed_, self().name(), &membership::Member::name);
+  if (cut_off_at_ < now && own != listed_.end() && listed_.size() > 1) {
+    const size_t place = own - listed_.begin();
+    addresses.push_back(listed_[(place + 1) % listed_.size()].address);
+    if (listed_.size() > 3)
+      addresses.push_back(listed_[(place + listed_.size() / 2) % listed_.size()].address);
+  }
+  KeepLinks(now, addresses);
+}
+
 void Matcher::OnTick(Time now) {
   const Duration late = now - NextTick();
   if (now >= hosts_.NextWake()) hosts_.Update(now);
@@ -388,6 +404,7 @@ void Matcher::OnTick(Time now) {
   if (now >= surveyed_at_ + 2 * kSurveyPeriod) roster_.ExcuseSilence(surveyed_at_, now);
   if (now >= surveyed_at_ + kSurveyPeriod) {
     budget_->Survey(now);
+    KeepUplinks(now);
     if (snapshot()) {
       roster_.pools().Survey(now);
       trader_.Survey(roster_.views());

@@ -78,8 +78,10 @@ void MatcherDirectory::Prune(Region& region) {
   region.changed |= std::exchange(region.complete, complete) != complete;
   const auto is_gone = [&](const auto& member) {
     const auto lists = [&](const auto& source) { return source.second.names.contains(member.first); };
+    // One that is drained runs on, and would keep its place for good.
     const auto is_it = [&](const Peer* peer) {
-      return peer->Is(wire::Hello::MATCHER) && peer->hello.name() == member.first;
+      return peer->Is(wire::Hello::MATCHER) && peer->hello.name() == member.first &&
+             !(mesh_.snapshot() && mesh_.snapshot()->IsDrained(peer->hello.cell()));
     };
     return std::ranges::none_of(region.sources, lists) && std::ranges::none_of(mesh_.peers(), is_it);
   };

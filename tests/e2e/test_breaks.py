@@ -50,6 +50,17 @@ def test_a_rollback_after_a_refill_does_not_go_back_to_the_old_disk(control):
         assert (result.returncode, "refilled" in result.stderr) == (2, True), result.stderr
 
 
+def test_a_coordinators_copy_is_restored_as_a_change(control):
+    control.tariff("budget", 0.5)
+    kept = int(control.history()[0]["version"])
+    assert control.run("policy", "restore", kept + 10**6, "--timeout", 2).returncode != 0
+    control.tariff("policy", "restore", kept)
+    assert int(control.history()[0]["version"]) > kept + 10**6
+    assert "restored from version" in control.tariff("policy", "history")
+    assert "fleet_budget = 0.5" in control.tariff("policy", "show")
+    control.tariff("budget", 0.6)
+
+
 def test_the_first_policy_file_is_needed_only_by_a_new_fleet(control):
     first = control.folder / "first.toml"
     first.unlink()

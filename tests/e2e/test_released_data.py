@@ -119,6 +119,9 @@ def test_a_backup_restores_with_its_history(fleet, release):
     fleet.tariff("store", "restore", release.folder / "backup.db")
     fleet.start_coordinator()
     assert_whole(fleet, release)
+    if release.roomy_budget < 1:
+        # The absent region may have been given more since the backup.
+        fleet.tariff("retire", "far/unknown")
     assert_serves(fleet, release)
 
 

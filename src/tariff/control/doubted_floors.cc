@@ -19,12 +19,13 @@ std::optional<double> Unreported(const Snapshot& snapshot,
                                  const wire::Floors& floors, const std::string& name) {
   const wire::Policy& policy = snapshot.policy();
   const std::optional<int> region = snapshot.FindRegion(name);
-  if (!region || std::ranges::count(reports, name, &wire::CellReport::region) == 0) return std::nullopt;
+  if (!region) return std::nullopt;
+  const bool heard = std::ranges::count(reports, name, &wire::CellReport::region) > 0;
   const auto is_silent = [&](const Entry& entry) {
     return entry.region() == name && entry.matcher() != StandIn(name) &&
            std::ranges::count(reports, entry.matcher(), &wire::CellReport::matcher) == 0;
   };
-  if (!snapshot.ExpectsHosts(*region) && std::ranges::any_of(floors.entries(), is_silent))
+  if (!snapshot.ExpectsHosts(*region) && (!heard || std::ranges::any_of(floors.entries(), is_silent)))
     return std::nullopt;
   double lanes = 0;
   for (int hardware = 0; hardware < policy.classes_size(); ++hardware) {

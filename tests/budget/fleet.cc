@@ -136,12 +136,16 @@ void Fleet::Write(const std::function<void(State&)>& change) {
 
 void Fleet::Depose(size_t successor) {
   if (!ReachesStore(successor) || !Runs(successor)) return;
+  Coordinator& self = *nodes_[successor].coordinator;
+  self.predecessor = store_->keeps_rolls ? std::optional(store_->epoch) : std::nullopt;
+  self.proposed_at = kNever;
   Write([&](State& state) {
+    state.keeps_rolls = true;
     state.planner = successor;
     state.epoch = state.version;
   });
-  nodes_[successor].coordinator->office = {store_->epoch, Clock(successor)};
-  nodes_[successor].coordinator->givers.clear();
+  self.office = {store_->epoch, Clock(successor)};
+  self.givers.clear();
   Adopt(successor, store_);
 }
 
@@ -154,7 +158,8 @@ void Fleet::SetCap(int region, std::optional<double> lanes) {
     std::vector<OpeningClaim> live;
     for (const size_t id : All(Kind::kMatcher, region)) {
       if (Runs(id))
-        live.push_back({nodes_[id].name, 1 + static_cast<double>(nodes_[id].matcher->hosts.size())});
+        live.push_back({nodes_[id].name, 1 + static_cast<double>(nodes_[id].matcher->hosts.size()),
+                        std::to_string(nodes_[id].region)});
     }
     state.caps.try_emplace(region, Budget{state.version, 0, OpeningFloors(live)}).first->second.lanes =
         *lanes;
@@ -291,6 +296,57 @@ void Fleet::StepCoordinator(size_t id) {
   if (!self.givers.empty()) Plan(id);
 }
 
+void Fleet::InheritRolls(size_t id) {
+  Coordinator& self = *nodes_[id].coordinator;
+  if (!self.predecessor || Clock(id) < self.office->since + NoShorter(kTenure)) return;
+  const Nodes all = All(Kind::kCoordinator);
+  std::vector<wire::Rolls> found;
+  for (const size_t peer : all) {
+    if (Hears(id, peer) && nodes_[peer].coordinator->kept.contains(*self.predecessor))
+      found.push_back(nodes_[peer].coordinator->kept.at(*self.predecessor));
+  }
+  if (2 * found.size() < all.size()) return;
+  const wire::Rolls latest = std::ranges::max(found, {}, &wire::Rolls::number);
+  for (auto& [scope, giver] : self.givers) giver.Inherit(Clock(id), ReadRolls(giver.cap(), latest));
+  self.predecessor.reset();
+}
+
+void Fleet::KeepRolls(size_t id) {
+  Coordinator& self = *nodes_[id].coordinator;
+  const Time now = Clock(id);
+  const Version epoch = self.office->epoch;
+  const Nodes all = All(Kind::kCoordinator);
+  if (!nodes_[id].state->keeps_rolls) {
+    for (auto& [scope, giver] : self.givers) giver.ForgetRolls();
+    return;
+  }
+  bool changed = false;
+  if (self.proposed_at == kNever || 2 * self.keepers.size() > all.size()) {
+    self.rolls.clear_rolls();
+    for (auto& [scope, giver] : self.givers) {
+      giver.OnRollsKept();
+      changed |= giver.ProposeRolls(now);
+      WriteRolls(giver.cap(), giver.proposed_rolls(), self.rolls);
+    }
+    self.proposed_at = changed ? now : kNever;
+    if (!changed) return;
+    self.keepers.clear();
+    self.rolls.set_number(self.rolls.number() + 1);
+  }
+  if (now > self.proposed_at + kBeat && ReachesStore(id) && store_->epoch == epoch && store_->keeps_rolls)
+    Write([](State& state) { state.keeps_rolls = false; });
+  for (const size_t to : changed || Every(kBeat / 2, id) ? all : Nodes()) {
+    Send(id, to, [this, id, to, epoch, rolls = self.rolls] {
+      nodes_[to].coordinator->kept[epoch] = rolls;
+      Send(to, id, [this, id, to, epoch, number = rolls.number()] {
+        Coordinator& planner = *nodes_[id].coordinator;
+        if (planner.office && planner.office->epoch == epoch && planner.rolls.number() == number)
+          planner.keepers.insert(to);
+      });
+    });
+  }
+}
+
 void Fleet::Plan(size_t id) {
   Node& node = nodes_[id];
   std::map<int, Giver>& givers = node.coordinator->givers;
@@ -303,7 +359,9 @@ void Fleet::Plan(size_t id) {
     const bool favoured = options_.bursty && (now_ / FromSeconds(1.5)) % options_.regions == region;
     regions.push_back({std::to_string(region), find(region), favoured ? 3. : 1.});
   }
+  InheritRolls(id);
   Apportion(now, find(kFleet), regions);
+  KeepRolls(id);
   std::map<int, wire::Floors> proposed;
   for (auto& [scope, giver] : givers) {
     for (const wire::Grant& grant : giver.Grants(now)) {
@@ -417,8 +475,9 @@ void Fleet::StepHost(size_t id) {
   ChooseMatcher(id);
   const bool redialled = self.matcher && std::exchange(self.matcher_life, nodes_[*self.matcher].life) !=
                                              nodes_[*self.matcher].life;
-  if (const auto session = now >= self.show_at || redialled ? self.spender.Show(now) : std::nullopt) {
+  if (auto session = now >= self.show_at || redialled ? self.spender.Show(now) : std::nullopt) {
     self.show_at = now + kBeat;
+    session->set_echo_us(Stamp(Clock(*self.matcher)));
     if (const std::optional<size_t> to = std::exchange(self.left, {}))
       Send(id, *to, [this, to, session] { nodes_[*to].matcher->lender.OnEnded(Clock(*to), *session); });
     Send(id, *self.matcher, [this, id, to = *self.matcher, session] {

@@ -100,6 +100,8 @@ class Fleet {
     Version version{};
     size_t planner = 0;
     Version epoch{};
+    // Whether that planner keeps to its rolls.
+    bool keeps_rolls = true;
     // By region, and -1 for the fleet.
     std::map<int, Budget> caps;
   };
@@ -109,6 +111,13 @@ class Fleet {
     std::optional<Office> office;
     std::map<int, Giver> givers;
     Time planner_heard_at;
+    // By epoch, the last rolls that it was sent.
+    std::map<Version, wire::Rolls> kept{};
+    // Of a planner: its last rolls, who has them, since when too few do, and whose it has yet to find.
+    wire::Rolls rolls{};
+    std::set<size_t> keepers{};
+    Time proposed_at = kNever;
+    std::optional<Version> predecessor{};
   };
   struct Matcher {
     Lender lender;
@@ -183,6 +192,8 @@ class Fleet {
 
   void StepCoordinator(size_t id);
   void Plan(size_t id);
+  void InheritRolls(size_t id);
+  void KeepRolls(size_t id);
   void StepMatcher(size_t id);
   void Feed(size_t id, size_t to, uint64_t session, Duration length);
   void ChooseMatcher(size_t id);

@@ -67,27 +67,64 @@ TEST_F(Leases, APlannerIsReplacedWithoutALapse) {
   EXPECT_GT(fleet.Run(15s).leased, 0.999);
 }
 
+TEST_F(Leases, HostsTakeTheBudgetOfMatchersThatDieWithThePlannerAlong) {
+  Fleet& fleet = Settled({.region_cap = 12, .need = 10});
+  fleet.Kill({fleet.planner()});
+  fleet.Kill(fleet.Pick(fleet.All(kMatcher), 0.6));
+  fleet.Run(4500ms);
+  EXPECT_GT(fleet.Run(10s).leased, 0.995);
+}
+
+TEST_F(Leases, AMatcherThatIsCutOffWithSomeOfItsHostsKeepsOnlyTheirPart) {
+  Fleet& fleet = Settled({.matchers = 1, .region_cap = 6, .need = 5});
+  Fleet::Nodes island = fleet.Pick(fleet.All(kHost), 1. / 3);
+  island.push_back(fleet.All(kMatcher)[0]);
+  fleet.Add(kMatcher, 0);
+  fleet.Isolate(island);
+  fleet.Run(8s);
+  fleet.Kill(island);
+  fleet.Run(500ms);
+  EXPECT_GT(fleet.Leased(0), 3.75);
+}
+
+TEST_F(Leases, HostsAreAdmittedSoonAfterThePlannersRegionIsLost) {
+  Fleet& fleet = Settled({.regions = 3, .fleet_cap = 36});
+  fleet.Isolate(fleet.Region(0));
+  fleet.Kill(fleet.All(kHost, 1));
+  fleet.Start(fleet.All(kHost, 1));
+  fleet.Run(4500ms);
+  EXPECT_GT(fleet.Leased(1), 11);
+}
+
 TEST_F(Leases, ASilentRegionKeepsOnlyItsFloorAfterTenSecondsAndACommandFreesThat) {
   Fleet& fleet = Settled({.regions = 3, .fleet_cap = 36});
   const Fleet::Nodes lost = fleet.Region(0);
   ASSERT_EQ(std::ranges::count(lost, fleet.planner()), 1);
   fleet.Isolate(lost);
   fleet.Run(10s);
-  // Its own baselines, and half of another region's.
-  const double floor = kHeadroom * (4 + 2);
-  EXPECT_NEAR(fleet.Leased(0), floor, 0.01);
-  EXPECT_GT(fleet.Leased(1) + fleet.Leased(2), 36 - 1.35 * floor);
+  // The planner's last grants may no longer make room for the users of regions that it has ceased to hear.
+  EXPECT_GT(fleet.Leased(0), 7.4);
+  EXPECT_LT(fleet.Leased(0), 7.81);
+  EXPECT_GT(fleet.Leased(1) + fleet.Leased(2), 26.5);
   fleet.Kill(lost);
   fleet.FreeFloors(0);
   fleet.Run(1s);
   EXPECT_NEAR(fleet.Leased(1) + fleet.Leased(2), 36, 0.01);
 }
 
+TEST_F(Leases, AFloorHasRoomForItsBaselinesAndHalfOfAnotherRegions) {
+  Fleet& fleet = Settled({.regions = 3, .fleet_cap = 36});
+  fleet.Isolate(fleet.Region(1));
+  fleet.Run(10s);
+  EXPECT_NEAR(fleet.Leased(1), 7.8, 0.01);
+  EXPECT_GT(fleet.Leased(0) + fleet.Leased(2), 27.9);
+}
+
 TEST_F(Leases, TheFloorOfASilentRegionIsFreeOnceItHasExpiredThere) {
   Fleet& fleet = Settled({.regions = 2, .matchers = 1, .hosts = 4, .fleet_cap = 3, .need = 0.5});
   fleet.Isolate(fleet.Region(1));
   fleet.Run(kFloorTerm - 10s);
-  EXPECT_NEAR(fleet.Leased(1), kHeadroom * (0.5 + 0.5), 0.01);
+  EXPECT_NEAR(fleet.Leased(1), 1.3, 0.01);
   fleet.Run(20s);
   EXPECT_EQ(fleet.Leased(1), 0);
   EXPECT_NEAR(fleet.Leased(0), 3, 0.01);

@@ -22,6 +22,7 @@ wire::Floors Listing(std::initializer_list<std::pair<const char*, double>> floor
   for (const auto& [matcher, floor] : floors) {
     listed.add_entries()->set_matcher(matcher);
     listed.mutable_entries()->rbegin()->set_floor(floor);
+    listed.mutable_entries()->rbegin()->set_region("east");
   }
   return listed;
 }
@@ -182,6 +183,31 @@ TEST_F(LeaseRules, ASuccessorWaitsOutTheLeaseAndThenTheFloorOfAMatcherThatItCann
   EXPECT_EQ(PoolOfB(successor, 5s), kCap);
 }
 
+TEST_F(LeaseRules, AHostIsAdmittedOnlyOnceARollWithItIsKept) {
+  ASSERT_TRUE(giver_.ProposeRolls(now_));
+  other_host_.MoveTo("a");
+  const uint64_t session = Beat(other_host_, a_);
+  Settle(100ms, kCap, kCap / 2);
+  ASSERT_TRUE(giver_.ProposeRolls(now_));
+  Settle(100ms, kCap, kCap / 2);
+  EXPECT_EQ(a_.Reach(now_, session), 0);
+  giver_.OnRollsKept();
+  Settle(100ms, kCap, kCap / 2);
+  EXPECT_GT(a_.Reach(now_, session), 0);
+}
+
+TEST_F(LeaseRules, ASuccessorFreesAShareOnceTheHostsOfTheRollHaveNamedItsEpochElsewhere) {
+  ASSERT_TRUE(giver_.ProposeRolls(now_));
+  Giver successor(now_, {Version{2}, now_}, CapId(), kCap, Listing({{"a", 0.5}, {"b", 0}}));
+  successor.Inherit(now_, giver_.proposed_rolls());
+  EXPECT_EQ(PoolOfB(successor, 2s), 0) << "another host will not do";
+  other_host_ = host_;
+  deposits_arrive_ = false;
+  EXPECT_EQ(PoolOfB(successor, 1s), 0) << "that session may be from before one with a";
+  deposits_arrive_ = true;
+  EXPECT_EQ(PoolOfB(successor, 300ms), kCap);
+}
+
 TEST_F(LeaseRules, ARenewalAddsNothingAndFencesThePredecessorOff) {
   Giver successor(now_, {Version{2}, now_ - 2 * kTenure}, CapId(), kCap, Listing({{"a", 0.5}, {"b", 0}}));
   now_ += kHoldingPeriod;
@@ -248,7 +274,7 @@ TEST_F(LeaseRules, ADepositThatWasOvertakenBringsNoEscrowBack) {
 
 TEST_F(LeaseRules, AFloorIsNotFreeWhileAnEscrowMayHaveIt) {
   deposits_arrive_ = false;
-  Settle(kEscrowTerm - 100ms, 0, 0);
+  Settle(kShortEscrowTerm - 100ms, 0, 0);
   EXPECT_EQ(b_.Pool(now_), kCap / 2);
   Settle(1s, 0, 0);
   EXPECT_EQ(b_.Pool(now_), kCap);

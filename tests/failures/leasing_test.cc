@@ -164,9 +164,47 @@ int64_t RefusedAfterLosingThePlanner(bool every_coordinator, Kind victim) {
   return most;
 }
 
-TEST(KnownBugOfTakeovers, AMatcherThatDiesWithThePlannerStopsItsRegionForALeaseTerm) {
-  const int64_t refused = RefusedAfterLosingThePlanner(false, Kind::kMatcher);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+TEST(Rolls, AMatcherThatDiesWithThePlannerStopsItsRegionOnlyForTheTakeover) {
+  EXPECT_EQ(RefusedAfterLosingThePlanner(false, Kind::kMatcher), 0);
+}
+
+TEST(Rolls, HostsAreAdmittedSoonAfterThePlannersRegionIsLost) {
+  Leased trial(12s, "");
+  trial.Until(6s);
+  const int lost = trial.layout().nodes[trial.Planner()].region;
+  trial.CutOff(lost);
+  const int other = (lost + 1) % 3;
+  for (const NodeId host : trial.layout().Find(Kind::kHost, other)) {
+    trial.engine().Kill(host);
+    trial.engine().Start(host);
+  }
+  trial.Finish();
+  EXPECT_GT(trial.Lanes(10s, 12s, other), kCap / 6);
+  EXPECT_TRUE(trial.run().fleet().leased_peak().Fits());
+}
+
+// The planner admits hosts of which the other coordinator never hears, and is then cut off with them.
+TEST(Rolls, NoneIsBelievedOnceThePlannerHasGoneOnWithoutAMajority) {
+  for (const int matcher : {0, 1}) {
+    Reshaping trial(Script(16s, "regions.east = { hosts = { gen2 = 8 }, rate = 300, budget = 0.4 }"));
+    const Layout& layout = trial.run().fleet().layout();
+    std::set<sim::MachineId> island;
+    for (const int host : {0, 1, 2, 3}) island.insert(trial.Find(Kind::kHost, host));
+    for (const NodeId host : island) trial.engine().Kill(host);
+    trial.Until(6s);
+    const bool first_plans =
+        layout.nodes[trial.Find(Kind::kCoordinator)].name == trial.newest().plan().planner();
+    const NodeId other = trial.Find(Kind::kCoordinator, first_plans ? 1 : 0);
+    trial.Partition({other});
+    for (const NodeId host : island) trial.engine().Start(host);
+    trial.Until(8s);
+    island.insert({trial.Find(Kind::kMatcher, matcher), trial.Find(Kind::kGateway),
+                   trial.Find(Kind::kCoordinator, first_plans ? 0 : 1)});
+    trial.Partition(island);
+    trial.Finish();
+    EXPECT_TRUE(trial.run().fleet().leased_peak().Fits()) << matcher;
+    EXPECT_GT(trial.Lanes(9s, 11s), 2) << matcher;
+  }
 }
 
 TEST(KnownBugOfTakeovers, WithoutAPlannerNoFloorFollowsItsHostsAndNoneThatRestartsIsAdmitted) {
@@ -176,6 +214,15 @@ TEST(KnownBugOfTakeovers, WithoutAPlannerNoFloorFollowsItsHostsAndNoneThatRestar
   }
 }
 
+TEST(KnownBugOfTakeovers, WithoutAPlannerAMatcherThatIsDownForFiveSecondsLosesItsFloor) {
+  Trial trial(Script(14s, "regions.east = { hosts = { gen2 = 6 }, rate = 150, budget = 0.5 }", R"(
+      { at_s = 2, do = "kill", role = "store" },
+      { at_s = 3, do = "pause", role = "all", fraction = 0.5 },
+      { at_s = 4, for_s = 5, do = "kill", role = "router" })"));
+  trial.run().Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(9700ms), 0), "Unanswered");
+}
+
 Scenario TwoRegions(Duration duration, double budget, std::string_view events) {
   return Script(duration, "fleet_budget = " + std::to_string(budget) + R"(
       regions.east = { hosts = { gen2 = 10 }, rate = 450, rtt_ms = { west = 20 } }
@@ -183,12 +230,10 @@ Scenario TwoRegions(Duration duration, double budget, std::string_view events) {
                 events);
 }
 
-// They might only be paused, and hand it to a successor of their matcher.
-TEST(KnownBugOfFloors, ThatOfDeadHostsMovesOnlyOnceTheirEscrowsHaveEnded) {
+TEST(Leasing, TheFloorOfDeadHostsMovesWithinThreeSeconds) {
   Trial trial(TwoRegions(14s, 0.2, R"({ at_s = 5, do = "kill", role = "host", region = "west" })"));
   trial.run().Finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(8s, 10s), 0), "Unanswered");
-  EXPECT_EQ(trial.Unanswered(12s), 0);
+  EXPECT_EQ(trial.Unanswered(8s), 0);
 }
 
 TEST(KnownBugOfFloors, ADeadRegionTakesItsShareOfARaise) {

@@ -69,6 +69,7 @@ TEST(LostRegion, LeavesAllButItsFloorWithinTenSecondsAndThatOnceItIsRetired) {
   trial.FinishAndCheck();
   // Either of two regions that are left has room for half of 900 baselines a second, of 3 ms each.
   EXPECT_NEAR(floors / (budget::kHeadroom * 900 * 0.003 / 2), 1, 0.1);
+  EXPECT_LT(floors, 1.9);
   EXPECT_GT(trial.Lanes(18s, 20s), 0.95 * (kCap - floors));
   EXPECT_GT(trial.Lanes(23s, 26s), 0.95 * kCap);
 }

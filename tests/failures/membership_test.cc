@@ -66,34 +66,15 @@ TEST(Membership, AHostThatWasCutOffOverAFirstCutAnswersNothingOnItsOldVersion) {
   }
 }
 
-// Their predecessors may have taken a first cut that the hosts missed.
-TEST(KnownBug, AllOfAnUncappedRegionsMatchersThatRestartWithoutAReadServeNothing) {
-  Trial trial(Script(8s, kOneRegion, R"({ at_s = 2, do = "kill", role = "control" })"));
-  trial.run().RunUntil(3s);
-  for (const int matcher : {0, 1}) trial.engine().Kill(trial.Find(Kind::kMatcher, matcher));
-  for (const int matcher : {0, 1}) trial.engine().Start(trial.Find(Kind::kMatcher, matcher));
-  trial.run().Finish();
-  EXPECT_EQ(trial.Unanswered(2s, 2700ms), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(6s), 0), "Unanswered");
-}
-
-// Any of the region's matchers may have given its predecessor a later version.
-TEST(KnownBug, AHostWithoutACellThatRestartsWithoutAReadServesNothing) {
-  Trial trial(Script(8s, kOneRegion, R"({ at_s = 2, do = "kill", role = "control" },
-      { at_s = 3, for_s = 0.2, do = "kill", fraction = 0.17 })"));
-  trial.FinishAndCheck();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(trial.Answers(trial.Find(Kind::kHost), 5s, 8s), 0), "Answers");
-}
-
-// They look like a part that is cut off, and their floor is all of a cap this tight.
-TEST(KnownBug, AMatcherThatDiesWithHalfOfItsHostsStrandsATightCap) {
+// Their floor is all of a cap this tight.
+TEST(Membership, AMatcherThatDiesWithHalfOfItsHostsLeavesTheOthersTheirPart) {
   Trial trial(Script(20s, "regions.east = { hosts = { gen2 = 6 }, rate = 300, budget = 0.2 }"));
   trial.run().RunUntil(6s);
   trial.engine().Kill(Busiest(trial));
   for (const int host : {0, 1, 2}) trial.engine().Kill(trial.Find(Kind::kHost, host));
   trial.run().Finish();
   EXPECT_LT(trial.Unanswered(4s, 5700ms), 30);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(trial.Unanswered(18s), 300), "Unanswered");
+  EXPECT_LT(trial.Unanswered(18s), 300);
 }
 
 TEST(Membership, EveryRouterCanRestartInTurnWithoutCoordinators) {

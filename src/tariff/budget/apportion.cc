@@ -12,16 +12,14 @@ namespace {
 struct RegionDemand {
   std::vector<Giver::Bidder> bidders;
   double need = 0;
+  // The floors that only silent hosts could spend.
+  double waiting = 0;
   // Its `least` is the floors that cannot move yet, and would only lie idle if the leases went below them.
   Claim claim;
 };
 
-// What live matchers may have. To make up for a cut that others have missed takes nothing from their
-// baselines.
-double Pool(Time now, const Giver& giver, double need) {
-  const double left = giver.lanes() - giver.Withheld(now);
-  return std::min(left, std::max(giver.lanes() - giver.Stranded(now), kHeadroom * need));
-}
+// What live matchers may have.
+double Pool(Time now, const Giver& giver) { return giver.lanes() - giver.Withheld(now); }
 
 RegionDemand DemandOf(Time now, const RegionBudget& region, std::span<const Giver::Bidder> of_fleet) {
   RegionDemand demand;
@@ -34,9 +32,9 @@ RegionDemand DemandOf(Time now, const RegionBudget& region, std::span<const Give
     demand.need += bidder.need;
     demand.claim.least += std::min(bidder.floor, bidder.most);
     demand.claim.most += bidder.most;
+    demand.waiting += std::max(0.0, std::min(bidder.floor, bidder.held) - bidder.most);
   }
-  if (region.giver != nullptr)
-    demand.claim.most = std::min(demand.claim.most, Pool(now, *region.giver, demand.need));
+  if (region.giver != nullptr) demand.claim.most = std::min(demand.claim.most, Pool(now, *region.giver));
   return demand;
 }
 
@@ -80,17 +78,21 @@ void Apportion(Time now, Giver* fleet, std::span<const RegionBudget> regions) {
   std::vector<RegionDemand> demands;
   std::vector<Claim> claims;
   double need = 0;
+  double waiting = 0;
   double pool = 0;
   for (const RegionBudget& region : regions) {
     const Claim& claim = claims.emplace_back(demands.emplace_back(DemandOf(now, region, of_fleet)).claim);
     need += demands.back().need;
+    waiting += demands.back().waiting;
     pool += claim.most;
   }
-  if (fleet != nullptr) pool = Pool(now, *fleet, need);
+  if (fleet != nullptr) pool = Pool(now, *fleet);
   WeighTheUnplanned(claims);
+  // Those hosts may return when no planner runs, so only baselines take their floors.
+  waiting = Within(pool - kHeadroom * need, waiting);
   // A lease stays above the floor that is held, and a floor heads for its place in the division without such
   // limits.
-  const std::vector<double> leased = Divide(pool, claims);
+  const std::vector<double> leased = Divide(pool - waiting, claims);
   for (Claim& claim : claims) claim.least = 0;
   const std::vector<double> settled = Divide(pool, claims);
   const double all_settled = std::accumulate(settled.begin(), settled.end(), 0.0);
@@ -99,8 +101,7 @@ void Apportion(Time now, Giver* fleet, std::span<const RegionBudget> regions) {
       fleet != nullptr ? pool - std::accumulate(leased.begin(), leased.end(), 0.0) : HUGE_VAL;
   for (size_t r = 0; r < regions.size(); ++r) {
     const RegionDemand& demand = demands[r];
-    double spare =
-        regions[r].giver != nullptr ? Pool(now, *regions[r].giver, demand.need) - leased[r] : HUGE_VAL;
+    double spare = regions[r].giver != nullptr ? Pool(now, *regions[r].giver) - leased[r] : HUGE_VAL;
     const std::vector<double> leases = DivideAmong(leased[r], demand.bidders, true);
     const double part = all_settled > 0 ? settled[r] / all_settled : 0;
     const double cap = std::min(fleet != nullptr ? part * pool : HUGE_VAL,

@@ -8,11 +8,23 @@ namespace {
 
 // A stored floor is this much more than is needed, so that the noise of demand costs no writes.
 constexpr double kStoredMargin = 1.15;
+// A matcher can lose a host or two of twenty, and need no planner to go on lending all that it has.
+constexpr double kSpreadMargin = 1.1;
 
 }  // namespace
 
 double Giver::Account::Bound(Time now, double share) const {
   return complete ? std::min(share, per_lane.At(now) * lanes) : share;
+}
+
+double Giver::Account::FloorCount(Time now) const {
+  return std::min(Bound(now, floor.At(now)), complete ? spread.At(now) * (lanes + Leaving(now)) : HUGE_VAL);
+}
+
+void Giver::Account::Leave(Time now, double host_lanes) {
+  lanes -= host_lanes;
+  leaving = Leaving(now) + host_lanes;
+  left_at = now + NoShorter(kLeaving);
 }
 
 void Giver::Account::CountWaiting() {
@@ -22,13 +34,18 @@ void Giver::Account::CountWaiting() {
   }
 }
 
-void Giver::Account::Admit(uint64_t serial, bool only_admitted) {
+void Giver::Account::Admit(Time now, uint64_t serial, bool only_admitted) {
+  double gone = 0;
   for (int i = 0; i < last.sessions_size(); ++i) {
+    gone += ended.contains(last.sessions(i)) ? last.lanes(i) : 0;
     if ((only_admitted && !last.admitted(i)) || ended.contains(last.sessions(i))) continue;
     const auto [known, added] = sessions.try_emplace(last.sessions(i), Admission{last.lanes(i), serial});
     known->second.serial = std::max(known->second.serial, serial);
     if (added) lanes += last.lanes(i);
   }
+  if (gone == 0) return;
+  leaving = std::max(Leaving(now), gone);
+  left_at = now + NoShorter(kLeaving);
 }
 
 Giver::Giver(Time now, Office office, wire::CapId cap, double lanes, const wire::Floors& floors)
@@ -62,6 +79,7 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
       account.floor.Add(now, entry.floor(), opened_at_ + NoShorter(kFloorTerm));
     }
     account.entry = account.stored = entry.floor();
+    account.listed_region = entry.region();
     if (account.region.empty()) account.region = entry.region();
     listed.insert(entry.matcher());
     if (entry.heirs().empty()) continue;
@@ -86,7 +104,7 @@ void Giver::OnHolding(Time now, const wire::Holding& holding) {
     if (former == accounts_.end()) continue;
     former->second.ended.insert(ended.session());
     if (const auto session = former->second.sessions.extract(ended.session()))
-      former->second.lanes -= session.mapped().lanes;
+      former->second.Leave(now, session.mapped().lanes);
     former->second.CountWaiting();
   }
   Account& account = Open(holding.matcher());
@@ -94,10 +112,17 @@ void Giver::OnHolding(Time now, const wire::Holding& holding) {
   account.last = holding;
   account.echo = {FromStamp(holding.sent_us()), now};
   account.answered = false;
+  if (holding.process() == account.assurer || now >= account.assured_until) account.assured.Clear();
+  if (holding.unaware() > 0) {
+    account.assured.Add(now, Within(holding.unaware(), lanes_), now + kFloorTerm);
+    account.assurer = holding.process();
+    account.assured_until = now + NoShorter(kAssuranceTerm);
+  }
   if (holding.epoch() == Number(office_.epoch) && holding.serial() >= account.acknowledged &&
       holding.serial() <= serial_)
     Acknowledge(now, account);
   account.CountWaiting();
+  FindHosts(now, account);
 }
 
 // Rule 3. The process that took a grant was running after that was sent, so any other of its name has ended.
@@ -109,20 +134,23 @@ void Giver::Acknowledge(Time now, Account& account) const {
   account.inherited = false;
   account.lease.DropThrough(serial);
   // Only a session that is counted can have an escrow.
-  if (!holding.young() || (account.complete && account.sessions.empty())) {
+  if (!holding.young() || (account.complete && account.sessions.empty() && account.rolled.empty())) {
     account.floor.DropThrough(serial);
     account.per_lane.DropThrough(serial);
+    account.spread.DropThrough(serial);
     absl::erase_if(account.sessions, [&](const auto& session) {
       const bool dropped = session.second.serial <= serial;
       if (dropped) account.lanes -= session.second.lanes;
       return dropped;
     });
+    for (const auto& [host, lanes] : std::exchange(account.rolled, {})) account.lanes -= lanes;
     account.complete = true;
   }
   account.lease.Add(now, Within(holding.held().lease(), 1), now + NoShorter(kLeaseTerm), serial);
   account.floor.Add(now, Within(holding.held().floor(), 1), now + NoShorter(kFloorTerm), serial);
   account.per_lane.Add(now, Within(holding.held().per_lane(), 1), now + NoShorter(kFloorTerm), serial);
-  account.Admit(serial, /*only_admitted=*/true);
+  account.spread.Add(now, Within(holding.held().spread(), 1), now + NoShorter(kFloorTerm), serial);
+  account.Admit(now, serial, /*only_admitted=*/true);
   absl::erase_if(account.ended, [&](uint64_t id) { return std::ranges::count(holding.sessions(), id) == 0; });
 }
 
@@ -142,18 +170,35 @@ std::vector<Giver::Bidder> Giver::Bidders(Time now) const {
   return bidders;
 }
 
+Giver::Counts Giver::Count(Time now) const {
+  Counts counts;
+  std::map<std::string, double> left = inherited_shares_;
+  for (const auto& [matcher, account] : accounts_) {
+    double count = account.Count(now);
+    if (const auto share =
+            account.inherited && account.heirs.empty() ? left.find(account.listed_region) : left.end();
+        share != left.end()) {
+      count = std::min(count, share->second);
+      share->second -= count;
+    }
+    counts.regions[account.region] += count;
+    (account.Live(now) ? counts.live : counts.silent) += count;
+  }
+  return counts;
+}
+
 double Giver::Withheld(Time now) const {
-  double silent = 0;
-  double live = 0;
-  for (const auto& [matcher, account] : accounts_) (account.Live(now) ? live : silent) += account.Count(now);
-  return Within(silent, std::max(0.0, 1 - live)) * lanes_;
+  const Counts counts = Count(now);
+  return Within(counts.silent, counts.Plausible() ? 1 : std::max(0.0, 1 - counts.live)) * lanes_;
 }
 
 Giver::Silent Giver::SumSilent(Time now, const std::string& region) const {
   Silent sum;
   for (const auto& [matcher, account] : accounts_) {
+    if (!region.empty() && account.region != region) continue;
+    sum.beyond += account.assured.At(now);
     if (now < std::max(opened_at_, account.echo.heard_at) + kSilence && account.unaware_lanes == 0) continue;
-    if (account.Live(now) || (!region.empty() && account.region != region)) continue;
+    if (account.Live(now)) continue;
     const double share = account.inherited ? account.floor.At(now) : account.Count(now);
     sum.held += share * lanes_;
     sum.beyond += std::max(
@@ -186,14 +231,19 @@ void Giver::Aim(const std::string& matcher, double lease, double floor) {
   if (account == accounts_.end()) return;
   account->second.aimed_lease = Within(lease / lanes_, 1);
   account->second.aimed_floor = Within(floor / lanes_, account->second.aimed_lease);
+  account->second.aimed_spread = Within(
+      kSpreadMargin * account->second.aimed_lease / account->second.last.fit_lanes(), Within(1 / lanes_, 1));
 }
 
 std::optional<wire::Terms> Giver::Fit(Time now, const Account& account, double room) const {
   if (!account.Live(now) || !account.stored) return std::nullopt;
+  // The next planner would look for it in another region's roll.
+  if (!rolls_.empty() && account.listed_region != account.region) return std::nullopt;
   wire::Terms terms;
   terms.set_lease(Within(account.aimed_lease, std::max(room, 0.0)));
   terms.set_floor(std::min({account.aimed_floor, terms.lease(), *account.stored}));
   terms.set_per_lane(Within(1 / lanes_, 1));
+  terms.set_spread(account.aimed_spread);
   const double bound = account.complete ? std::max(account.per_lane.At(now), terms.per_lane()) *
                                               (account.lanes + account.waiting)
                                         : 1;
@@ -204,45 +254,64 @@ std::optional<wire::Terms> Giver::Fit(Time now, const Account& account, double r
   return terms;
 }
 
-wire::Terms Giver::Renewal(Time now, const Account& account, double least) const {
+wire::Terms Giver::Renewal(Time now, const Account& account, bool keep) const {
   // The next planner would not know of it.
   if (!account.stored) return {};
-  if (!account.Live(now)) least = 1;
+  const double least = keep || !account.Live(now) ? 1 : 0;
   const wire::Terms& held = account.last.held();
   wire::Terms terms;
   terms.set_lease(Within(held.lease(), std::max(account.aimed_lease, least)));
   terms.set_floor(Within(held.floor(), std::min(*account.stored, std::max(account.aimed_floor, least))));
   terms.set_per_lane(Within(held.per_lane(), 1));
+  terms.set_spread(Within(held.spread(), 1));
   return terms;
+}
+
+// That takes nothing from their baselines. They keep their shares, which they may need when no planner runs.
+double Giver::MakeUp(Time now, bool stuck) const {
+  if (SumSilent(now, {}).beyond <= 0) return 0;
+  double need = 0;
+  double shares = 0;
+  for (const auto& [matcher, account] : accounts_) {
+    if (!account.Live(now)) continue;
+    need += Within(account.last.need(), account.lanes + account.waiting);
+    shares += stuck ? account.Count(now) : account.aimed_lease;
+  }
+  return Within(1 - std::max(lanes_ - Stranded(now), kHeadroom * need) / (shares * lanes_), 1);
 }
 
 std::vector<wire::Grant> Giver::Grants(Time now) {
   std::vector<wire::Grant> grants;
   // Rule 5.
   if (now >= read_at_ + kTenure || now < office_.since + NoShorter(kTenure)) return grants;
-  const bool recovering = Recovering(now);
-  double free = 1;
-  double silent = 0;
-  for (const auto& [matcher, account] : accounts_) {
-    free -= account.Count(now);
-    silent += account.Live(now) ? 0 : account.Count(now);
-  }
-  // What is taken then cannot be given back. So only depth is, and only to make up for a missed cut.
-  const bool stuck = recovering || silent >= 1;
-  const bool overdrawn = stuck && SumSilent(now, {}).beyond > 0;
-  for (auto& [matcher, account] : accounts_) {
-    const auto moves = [&granted = account.granted](double lease) {
-      return std::abs(lease - granted) > kWorthSending * std::max(lease, granted);
+  Counts counts = Count(now);
+  const bool recovering = !counts.Plausible() && Recovering(now);
+  double free = 1 - counts.live - counts.silent;
+  // What is taken then cannot be given back.
+  const bool stuck = recovering || counts.silent >= 1;
+  const double withheld = MakeUp(now, stuck);
+  const auto differ = [](double a, double b) { return std::abs(a - b) > kWorthSending * std::max(a, b); };
+  for (auto& named : accounts_) {
+    Account& account = named.second;
+    const auto moves = [&](double lease, double spread) {
+      return differ(lease, account.granted.lease()) || differ(spread, account.granted.spread()) ||
+             differ(1 - withheld, 1 - account.withheld);
     };
-    if (account.answered && (!account.Live(now) || (account.admitted && !moves(account.aimed_lease))))
+    if (account.answered &&
+        (!account.Live(now) || (account.admitted && !moves(account.aimed_lease, account.aimed_spread))))
       continue;
-    const double room = free + account.Count(now);
-    const std::optional<wire::Terms> fit = recovering ? std::nullopt : Fit(now, account, room);
-    const double least = overdrawn ? kHeadroom * account.last.need() / lanes_ : stuck ? 1 : 0;
-    const wire::Terms terms = fit ? *fit : Renewal(now, account, least);
-    if (account.answered && !moves(terms.lease()) && (account.admitted || !fit)) continue;
+    const double before = account.Count(now);
+    double& of_region = counts.regions[account.region];
+    const std::optional<Roll> roll = recovering ? std::nullopt : Rolled(account);
+    std::optional<wire::Terms> fit =
+        roll ? Fit(now, account, before + std::min(free, roll->share - of_region)) : std::nullopt;
+    if (fit) fit->set_spread(std::min(fit->spread(), roll->spread));
+    const wire::Terms terms = fit ? *fit : Renewal(now, account, stuck);
+    if (account.answered && !moves(terms.lease(), terms.spread()) && (account.admitted || !fit)) continue;
+    account.withheld = withheld;
     grants.push_back(Give(now, account, terms, fit.has_value()));
-    free = room - account.Count(now);
+    free -= account.Count(now) - before;
+    of_region += account.Count(now) - before;
   }
   return grants;
 }
@@ -255,12 +324,13 @@ wire::Grant Giver::Give(Time now, Account& account, const wire::Terms& terms, bo
   account.lease.Add(now, terms.lease(), lease_until, serial);
   account.floor.Add(now, terms.floor(), floor_until, serial);
   account.per_lane.Add(now, terms.per_lane(), floor_until, serial);
+  account.spread.Add(now, terms.spread(), floor_until, serial);
   if (admits) {
-    account.Admit(serial, /*only_admitted=*/false);
+    account.Admit(now, serial, /*only_admitted=*/false);
     account.waiting = 0;
   }
   account.answered = true;
-  account.granted = terms.lease();
+  account.granted = terms;
   account.admitted = admits;
 
   wire::Grant grant;
@@ -272,6 +342,7 @@ wire::Grant Giver::Give(Time now, Account& account, const wire::Terms& terms, bo
   *grant.mutable_terms() = terms;
   grant.set_lease_until_us(account.echo.Translate(lease_until));
   grant.set_floor_until_us(account.echo.Translate(floor_until));
+  grant.set_withheld(account.withheld);
   if (admits) grant.set_admits(account.last.number());
   return grant;
 }
@@ -279,25 +350,32 @@ wire::Grant Giver::Give(Time now, Account& account, const wire::Terms& terms, bo
 std::optional<wire::Floors> Giver::Propose(Time now) {
   wire::Floors floors;
   bool changed = false;
+  const auto need = [&](const Account& account) {
+    return account.Live(now) ? std::max(account.floor.At(now), account.aimed_floor) : account.FloorCount(now);
+  };
+  // After a restart of all, nobody is admitted for an escrow's term unless the stored floors fit the cap.
+  double all_needed = 0;
+  for (const auto& [matcher, account] : accounts_) all_needed += need(account);
+  const double margin = std::clamp(std::sqrt(1 / std::max(all_needed, kRounding)), 1.0, kStoredMargin);
   for (auto& [matcher, account] : accounts_) {
     const bool live = account.Live(now);
     const auto is_known = [&](const std::string& heir) { return accounts_.contains(heir); };
     const bool replaced = !account.heirs.empty() && std::ranges::all_of(account.heirs, is_known);
-    if (replaced || (now > account.echo.heard_at + kLeaseTerm && account.Count(now) <= 0)) {
+    if (replaced ||
+        (now > account.echo.heard_at + kLeaseTerm && account.Count(now) + account.assured.At(now) <= 0)) {
       changed |= account.entry.has_value();
       account.stored.reset();
       continue;
     }
-    const double held = account.floor.At(now);
-    const double needed = live ? std::max(held, account.aimed_floor) : account.Bound(now, held);
+    const double needed = need(account);
     const double before = account.entry.value_or(0);
-    const bool serves = needed <= before && before <= needed * kStoredMargin * kStoredMargin;
+    const bool serves = needed <= before && before <= needed * margin * margin + kRounding;
     wire::Floors::Entry& entry = *floors.add_entries();
     entry.set_matcher(matcher);
     entry.mutable_heirs()->Assign(account.heirs.begin(), account.heirs.end());
     entry.set_region(account.region);
-    entry.set_floor(serves ? before : std::min(1.0, needed * (live ? kStoredMargin : 1)));
-    changed |= !account.entry || !serves;
+    entry.set_floor(serves ? before : std::min(1.0, needed * (live ? margin : 1)));
+    changed |= !account.entry || !serves || account.listed_region != account.region;
     if (account.stored) account.stored = std::min(*account.stored, entry.floor());
   }
   return changed ? std::optional(std::move(floors)) : std::nullopt;

@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
+#include "tariff/budget/roll.h"
 #include "tariff/budget/terms.h"
 #include "tariff/wire/budget.pb.h"
 
@@ -66,6 +67,16 @@ class Giver {
   // that this has seen, or not at all. It keeps to them from now on, so call it only while the store answers.
   std::optional<wire::Floors> Propose(Time now);
 
+  // Rule 10. Makes the rolls that its aims call for, and returns whether those are new. It keeps to them from
+  // now on, and to the earlier ones too until a majority of the coordinators have these.
+  bool ProposeRolls(Time now);
+  const Rolls& proposed_rolls() const { return rolls_.back(); }
+  void OnRollsKept();
+  // The store says that no successor may go by them.
+  void ForgetRolls() { rolls_.clear(); }
+  // Its predecessor's last, as found after that one's tenure had ended.
+  void Inherit(Time now, const Rolls& rolls);
+
  private:
   struct Admission {
     uint32_t lanes = 0;
@@ -76,10 +87,16 @@ class Giver {
     Outstanding lease;
     Outstanding floor;
     Outstanding per_lane;
-    // If `complete`, no other session can spend any of it. `lanes` is their sum.
+    Outstanding spread;
+    // If `complete`, only these sessions can spend any of it, and these hosts of a predecessor's roll.
+    // `lanes` is their sum.
     absl::flat_hash_map<uint64_t, Admission> sessions;
+    Roll::Hosts rolled;
     double lanes = 0;
     bool complete = true;
+    // Rule 12. Lanes that have left, and for which it may still lend to the others until then.
+    double leaving = 0;
+    Time left_at = kLongAgo;
     // Sessions that their hosts have ended, and that the matcher may still list.
     absl::flat_hash_set<uint64_t> ended;
     // The lanes of the sessions that it lists, and that are neither counted nor ended.
@@ -88,7 +105,9 @@ class Giver {
     // Holdings under earlier grants than this one are stale.
     uint64_t acknowledged = 0;
     Time acknowledged_at = kLongAgo;
+    // By its holdings, and by the last version.
     std::string region;
+    std::string listed_region;
     wire::Holding last;
     Echo echo;
     bool answered = true;
@@ -102,19 +121,28 @@ class Giver {
     // If it stands for a cell of release 0.3.0: the matchers whose names show that the old ones have ended.
     std::vector<std::string> heirs;
     double unaware_lanes = 0;
+    // Rule 11, in lanes. Only the process that stated it can lower it before its assurances have ended.
+    Outstanding assured;
+    uint64_t assurer = 0;
+    Time assured_until = kLongAgo;
 
     double aimed_lease = 0;
     double aimed_floor = 0;
+    double aimed_spread = 0;
     // What it was last sent.
-    double granted = 0;
+    wire::Terms granted;
+    double withheld = 0;
     bool admitted = false;
 
     bool Live(Time now) const { return now < acknowledged_at + kSilence; }
     // The most of `share` that its sessions can spend.
     double Bound(Time now, double share) const;
-    double Count(Time now) const { return Bound(now, std::max(lease.At(now), floor.At(now))); }
+    double FloorCount(Time now) const;
+    double Count(Time now) const { return std::max(Bound(now, lease.At(now)), FloorCount(now)); }
     void CountWaiting();
-    void Admit(uint64_t serial, bool only_admitted);
+    void Admit(Time now, uint64_t serial, bool only_admitted);
+    double Leaving(Time now) const { return now < left_at ? leaving : 0; }
+    void Leave(Time now, double host_lanes);
   };
 
   struct Silent {
@@ -122,16 +150,31 @@ class Giver {
     double beyond = 0;
   };
 
+  struct Counts {
+    std::map<std::string, double> regions;
+    double live = 0;
+    double silent = 0;
+
+    // Rolls lag behind a share that moves. Any more than this is ignorance.
+    bool Plausible() const { return silent < 1 && live + silent <= 1.1; }
+  };
+
+  Counts Count(Time now) const;
   Silent SumSilent(Time now, const std::string& region) const;
   Account& Open(const std::string& matcher);
   void Acknowledge(Time now, Account& account) const;
+  void FindHosts(Time now, const Account& finder);
+  // The most share and spread that the rolls allow its region, if they allow it all its sessions.
+  std::optional<Roll> Rolled(const Account& account) const;
   // Whether a predecessor's leases may still be held by matchers that this planner has not heard.
   bool Recovering(Time now) const;
   // The terms nearest to its aim that keep the account within `room` with all its sessions admitted, if any
   // do.
   std::optional<wire::Terms> Fit(Time now, const Account& account, double room) const;
-  // What it holds, lowered towards its aim but not below `least`.
-  wire::Terms Renewal(Time now, const Account& account, double least) const;
+  // What it holds, lowered towards its aim unless it is to `keep` that.
+  wire::Terms Renewal(Time now, const Account& account, bool keep) const;
+  // The part of their shares that live matchers are to leave unspent.
+  double MakeUp(Time now, bool stuck) const;
   wire::Grant Give(Time now, Account& account, const wire::Terms& terms, bool admits);
 
   Office office_;
@@ -141,6 +184,11 @@ class Giver {
   Time read_at_ = kLongAgo;
   uint64_t serial_ = 0;
   std::map<std::string, Account> accounts_;
+  // It grants nothing beyond any of these. A successor finds one of them, or none at all.
+  std::vector<Rolls> rolls_;
+  // By region: the shares that its rolls have lately needed, and the most that its inherited accounts hold.
+  std::map<std::string, Outstanding> lately_;
+  std::map<std::string, double> inherited_shares_;
 };
 
 }  // namespace tariff::budget

@@ -6,6 +6,7 @@ Holder::Holder(Version since, std::optional<Opening> opening) : since_(since), o
   if (!opening) return;
   terms_.set_floor(Within(opening->floor, 1));
   terms_.set_per_lane(1);
+  terms_.set_spread(1);
   floor_until_ = opening->read_at + kFloorTerm;
 }
 
@@ -22,6 +23,8 @@ void Holder::Take(Time now, const wire::Terms& terms, bool only_lower, Time leas
   former_lease_.Add(now, Lease(now), leased_until);
   former_floor_.Add(now, Floor(now), leased_until);
   former_per_lane_.Add(now, terms_.per_lane(), now + kEscrowTerm);
+  former_spread_.Add(now, terms_.spread(), now + kEscrowTerm);
+  terms_.set_spread(Within(terms.spread(), only_lower ? terms_.spread() : 1));
   terms_.set_lease(Within(terms.lease(), only_lower ? Lease(now) : 1));
   terms_.set_floor(Within(terms.floor(), only_lower ? Floor(now) : 1));
   terms_.set_per_lane(Within(terms.per_lane(), only_lower ? terms_.per_lane() : 1));
@@ -35,6 +38,7 @@ bool Holder::OnGrant(Time now, const wire::Grant& grant, Time leased_until) {
   Take(now, grant.terms(), /*only_lower=*/!grant.has_admits(), leased_until);
   lease_until_ = std::min(FromStamp(grant.lease_until_us()), now + kLeaseTerm);
   floor_until_ = std::min(FromStamp(grant.floor_until_us()), now + kFloorTerm);
+  ceiling_ = grant.withheld() > 0 ? (1 - Within(grant.withheld(), 1)) * Share(now) : 1;
   return true;
 }
 
@@ -55,11 +59,13 @@ void Holder::Show(Time now, wire::Holding& holding) const {
   held.set_lease(std::max(Lease(now), former_lease_.At(now)));
   held.set_floor(std::max(Floor(now), former_floor_.At(now)));
   held.set_per_lane(std::max(terms_.per_lane(), former_per_lane_.At(now)));
+  held.set_spread(std::max(terms_.spread(), former_spread_.At(now)));
 }
 
 void Holder::Deposit(const Echo& host, wire::Escrow& escrow) const {
   escrow.mutable_terms()->set_floor(terms_.floor());
   escrow.mutable_terms()->set_per_lane(terms_.per_lane());
+  escrow.mutable_terms()->set_spread(terms_.spread());
   escrow.set_floor_until_us(host.Translate(std::max(floor_until_, host.heard_at)));
 }
 

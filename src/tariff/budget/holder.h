@@ -28,12 +28,20 @@ class Holder {
   double Share(Time at) const { return std::max(Lease(at), Floor(at)); }
   double Floor(Time at) const { return at < floor_until_ ? terms_.floor() : 0; }
   double per_lane() const { return terms_.per_lane(); }
+  // Rule 12: its share while hosts of so many lanes are present.
+  double ShareFor(Time at, double lanes) const {
+    return std::max(Lease(at), std::min(Floor(at), terms_.spread() * lanes));
+  }
+  // The most that it should spend, while it makes up for a cut that others have missed.
+  double ceiling() const { return ceiling_; }
   // The next time after `at` at which Share falls.
   Time NextFall(Time at) const;
   // The next time at which its holding will show less.
   Time NextRelease(Time now) const;
   // Whether a planner has lately answered it.
   bool Connected(Time now) const { return now < granted_at_ + kSilence; }
+  // This process was running before the cap began, so no predecessor has had any of it.
+  bool opened() const { return opened_; }
   // No planner has heard of its sessions, so none limits it to them.
   bool AdmitsAll() const { return opened_ && taken_ == Order(); }
 
@@ -60,12 +68,14 @@ class Holder {
   Order taken_;
   Time granted_at_ = kLongAgo;
   wire::Terms terms_;
+  double ceiling_ = 1;
   Time lease_until_ = kLongAgo;
   Time floor_until_ = kLongAgo;
   // Earlier terms that subleases or escrows may still rest on.
   Outstanding former_lease_;
   Outstanding former_floor_;
   Outstanding former_per_lane_;
+  Outstanding former_spread_;
 };
 
 }  // namespace tariff::budget

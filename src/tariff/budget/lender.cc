@@ -1,6 +1,7 @@
 #include "tariff/budget/lender.h"
 
 #include <limits>
+#include <tuple>
 #include <utility>
 
 #include "tariff/budget/divide.h"
@@ -67,18 +68,27 @@ bool Lender::TakesHosts(Time now) const {
          });
 }
 
+bool Lender::Admits() const {
+  return std::ranges::all_of(scopes_, [](const Scope& scope) { return !scope.holder || scope.admits; });
+}
+
 // Rule 2. It looks as far ahead as a sublease can last.
 double Lender::Pool(Time now) const {
   if (!capped() || now < opens_at()) return 0;
   double pool = std::numeric_limits<double>::infinity();
   for (const Scope& scope : scopes_) {
-    if (scope.holder) pool = std::min(pool, scope.holder->Share(now + longest_) * scope.lanes);
+    if (!scope.holder) continue;
+    const Holder& holder = *scope.holder;
+    // Without a planner, nobody else would make room for baselines that have grown.
+    const double ceiling =
+        std::max(holder.ceiling() * scope.lanes, holder.Connected(now) ? 0 : kHeadroom * need_);
+    pool = std::min({pool, ceiling, holder.Share(now + longest_) * scope.lanes});
   }
   return pool;
 }
 
 double Lender::Reach(Time now, const Session& session) const {
-  double limit = now < session.escrow_until() ? session.lanes : 0;
+  double limit = now < session.escrow_until ? session.lanes : 0;
   for (size_t s = 0; s < kScopes; ++s) {
     const Scope& scope = scopes_[s];
     if (scope.holder)
@@ -109,7 +119,8 @@ Time Lender::EndOf(Time now, const Session& session) const {
     const std::optional<Holder>& holder = scopes_[s].holder;
     if (holder && session.admitted[s] && !holder->Connected(now) && !holder->AdmitsAll()) return kNever;
   }
-  return std::max(session.escrow_until(), session.until);
+  return std::max(
+      {session.escrow_until, session.until, short_handed_ ? session.heard_at + kEscrowTerm : kLongAgo});
 }
 
 void Lender::Raise(Time now, Session& session, double part) {
@@ -121,8 +132,22 @@ void Lender::Raise(Time now, Session& session, double part) {
 
 void Lender::Update(Time now) {
   if (now < update_at_) return;
-  std::erase_if(sessions_, [&](const auto& named) { return now >= EndOf(now, named.second); });
-  const double pool = Pool(now);
+  double most = 0;
+  std::array<double, kScopes> present{};
+  for (const auto& [id, session] : sessions_) {
+    most += session.most;
+    for (size_t s = 0; s < kScopes && now < session.present_until; ++s)
+      present[s] += session.admitted[s] ? session.lanes : 0;
+  }
+  double pool = Pool(now);
+  short_handed_ = most < pool;
+  for (size_t s = 0; s < kScopes; ++s) {
+    if (const Scope& scope = scopes_[s]; scope.holder)
+      pool = std::min(pool, scope.holder->ShareFor(now + longest_, present[s]) * scope.lanes);
+  }
+  // Until the planner hears of that, they would strand budget if this matcher died.
+  if (std::erase_if(sessions_, [&](const auto& named) { return now >= EndOf(now, named.second); }) > 0)
+    holdings_at_ = std::min(holdings_at_, now);
   std::vector<Claim> claims;
   claims.reserve(sessions_.size());
   for (const auto& [id, session] : sessions_)
@@ -143,7 +168,8 @@ void Lender::Update(Time now) {
     const double count = std::max(session.part, session.leased.At(now));
     room -= count;
     wanted += std::max(0.0, *aim++ - count);
-    const Time ends = now < session.escrow_until() ? session.escrow_until() : EndOf(now, session);
+    const Time ends = now < session.escrow_until ? session.escrow_until : EndOf(now, session);
+    if (now < session.present_until) update_at_ = std::min(update_at_, session.present_until);
     update_at_ = std::min({update_at_, ends, session.leased.NextFall(now, session.part + kRounding)});
   }
   if (room < -kRounding) return;
@@ -172,7 +198,7 @@ wire::Sublease Lender::Lease(Time now, uint64_t session, Duration length) {
   Update(now);
   wire::Sublease lease;
   const auto known = sessions_.find(session);
-  if (known == sessions_.end() || now >= known->second.escrow_until()) return lease;
+  if (known == sessions_.end() || now >= known->second.escrow_until) return lease;
   Session& host = known->second;
   if (now < unusual_changed_at_ + NoShorter(kEscrowTerm)) length = std::min(length, kUsualSublease);
   host.until = std::max(host.until, now + std::min(length, longest_));
@@ -209,12 +235,21 @@ void Lender::OnSession(Time now, const wire::Session& message) {
       session.admitted[s] = scopes_[s].holder && scopes_[s].holder->AdmitsAll();
     holdings_at_ = std::min(holdings_at_, now);
   }
-  if (now >= session.escrow_until()) update_at_ = now;
+  if (now >= session.present_until) update_at_ = now;
+  const Time sent_after = message.has_echo_us() ? std::min(now, FromStamp(message.echo_us())) : now;
+  session.present_until = std::max(session.present_until, sent_after + kSilence);
   session.heard_at = now;
+  if (message.epoch() > session.epoch) {
+    session.epoch = message.epoch();
+    if (now < sought_until_) holdings_at_ = std::min(holdings_at_, now + kAnswersGather);
+  }
   const Echo echo{FromStamp(message.sent_us()), now};
   if (now >= session.echo.heard_at + kSilence || echo.Translate(now) >= session.echo.Translate(now))
     session.echo = echo;
   const uint64_t kept = message.deposit() - Random::Mix(identity_.process);
+  session.deposit_until = now + (capped() && TakesHosts(now) ? kShortEscrowTerm : kEscrowTerm);
+  if (kept - 1 < deposits_ && kept > session.longest_deposit) session.longest_until = kLongAgo;
+  session.escrow_until = std::max(session.deposit_until, session.longest_until);
   for (size_t s = 0; s < kScopes && kept - 1 < deposits_; ++s) {
     const double before = session.escrowed[s].At(now);
     session.escrowed[s].DropThrough(kept - 1);
@@ -238,15 +273,18 @@ wire::Deposit Lender::Deposit(Time now, uint64_t session) {
   if (known == sessions_.end()) return deposit;
   Session& host = known->second;
   deposit.set_session(session);
+  deposit.set_epoch(host.told_epoch = epoch_);
   deposit.set_number(Random::Mix(identity_.process) + ++deposits_);
-  deposit.set_until_us(host.echo.Translate(host.escrow_until()));
+  deposit.set_until_us(host.echo.Translate(host.deposit_until));
   for (size_t s = 0; s < kScopes; ++s) {
     if (!scopes_[s].holder || !host.admitted[s]) continue;
     wire::Escrow& escrow = *deposit.add_escrows();
     *escrow.mutable_cap() = IdOf(s);
     scopes_[s].holder->Deposit(host.echo, escrow);
     host.deposited[s] = escrow.terms().floor();
-    host.escrowed[s].Add(now, host.deposited[s], host.escrow_until(), deposits_);
+    host.escrowed[s].Add(now, host.deposited[s], host.deposit_until, deposits_);
+    if (host.deposit_until > host.heard_at + kShortEscrowTerm)
+      std::tie(host.longest_deposit, host.longest_until) = std::pair(deposits_, host.deposit_until);
     escrow.set_usual_subleases(longest_ <= kUsualSublease &&
                                now >= std::max(opens_at(), unusual_changed_at_ + kLongestSublease));
   }
@@ -255,7 +293,9 @@ wire::Deposit Lender::Deposit(Time now, uint64_t session) {
 
 bool Lender::OwesDeposit(Time now, uint64_t session) const {
   const auto known = sessions_.find(session);
-  for (size_t s = 0; s < kScopes && known != sessions_.end(); ++s) {
+  if (known == sessions_.end()) return false;
+  if (now < sought_until_ && known->second.told_epoch != epoch_) return true;
+  for (size_t s = 0; s < kScopes; ++s) {
     const std::optional<Holder>& holder = scopes_[s].holder;
     if (holder && holder->Connected(now) &&
         known->second.deposited[s] > holder->Share(now) * (1 + kWorthSending))
@@ -274,8 +314,10 @@ void Lender::OnGrant(Time now, const wire::Grant& grant) {
   const uint64_t epoch = holder.epoch();
   const double before = holder.Share(now);
   if (!holder.OnGrant(now, grant, leased_until_)) return;
+  scopes_[*s].admits = grant.has_admits();
   for (auto& [id, session] : sessions_)
     session.admitted[*s] |= grant.has_admits() && session.listed_in <= grant.admits();
+  if (grant.epoch() > epoch_) std::tie(epoch_, sought_until_) = std::pair(grant.epoch(), now + kLeaseTerm);
   // The planner is waiting to learn what it holds, or for what it has given up.
   if (!was_connected || holder.epoch() != epoch) holdings_at_ = std::min(holdings_at_, now);
   if (holder.Share(now) < before * (1 - kWorthSending))
@@ -293,7 +335,7 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
   holding.set_number(holdings_);
   holding.set_sent_us(Stamp(now));
   scopes_[scope].holder->Show(now, holding);
-  holding.set_young(now < started_ + NoShorter(kEscrowTerm));
+  holding.set_young(!scopes_[scope].holder->opened() && now < started_ + NoShorter(kEscrowTerm));
   holding.set_cap_lanes(scopes_[scope].lanes);
   holding.set_need(need_);
   double silent_floor = 0;
@@ -304,9 +346,12 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
       silent_floor = std::max(silent_floor, session.escrowed[scope].At(now));
       silent_lanes += session.lanes;
     }
+    if (session.most > 0 && now < session.present_until)
+      holding.set_fit_lanes(holding.fit_lanes() + session.lanes);
     holding.add_sessions(id);
     holding.add_lanes(session.lanes);
     holding.add_admitted(session.admitted[scope]);
+    holding.add_current(session.epoch == holding.epoch());
     holding.set_most(holding.most() + Within(session.most, session.lanes));
     if (!session.admitted[scope]) holding.mutable_ended()->Add(session.ended.begin(), session.ended.end());
   }

@@ -47,8 +47,9 @@ class Lender {
   void OnRead(Time now, Duration longest_lately);
   // If not, hosts need no sublease, and nothing else need be called.
   bool capped() const { return scopes_[0].holder || scopes_[1].holder; }
-  // Whether it can have new hosts admitted.
+  // Whether a planner would hear of new hosts, and whether its last grants were more than renewals.
   bool TakesHosts(Time now) const;
+  bool Admits() const;
 
   // `need` is the lanes that its baselines take, or would if all were served.
   void SetNeed(double need) { need_ = need; }
@@ -74,7 +75,7 @@ class Lender {
   }
   // For `length`, up to the longest. Takes constant time unless an update is due.
   wire::Sublease Lease(Time now, uint64_t session, Duration length);
-  // In lanes: all that it can lend, and what is set aside for one host.
+  // In lanes: all that it can lend if its hosts are present, and what is set aside for one host.
   double Pool(Time now) const;
   double Part(uint64_t session) const;
   // The most lanes that the planner lets it set aside for that host.
@@ -96,10 +97,19 @@ class Lender {
   struct Scope {
     std::optional<Holder> holder;
     double lanes = 0;
+    bool admits = false;
   };
   struct Session {
     uint32_t lanes = 0;
     Time heard_at = kLongAgo;
+    // Rule 12. Its host was still in the session so lately that it counts until then.
+    Time present_until = kLongAgo;
+    // The end of its next deposit, and of any that it may keep.
+    Time deposit_until = kLongAgo;
+    Time escrow_until = kLongAgo;
+    // The last that had escrows of the longer term.
+    uint64_t longest_deposit = 0;
+    Time longest_until = kLongAgo;
     // Of the recent message that came quickest. One that lay unread would shorten every sublease.
     Echo echo;
     // The first holding that listed it.
@@ -110,6 +120,9 @@ class Lender {
     // By scope: the floors of the deposits that the host may still keep, and of the last.
     std::array<Outstanding, kScopes> escrowed;
     std::array<double, kScopes> deposited{};
+    // The last epoch that the host was told of, and that it has named.
+    uint64_t told_epoch = 0;
+    uint64_t epoch = 0;
 
     double weight = 0;
     double most = 0;
@@ -123,8 +136,6 @@ class Lender {
     // The end of its last sublease, by each clock. Neither falls.
     Time until = kLongAgo;
     int64_t until_us = Stamp(kLongAgo);
-
-    Time escrow_until() const { return heard_at + kEscrowTerm; }
   };
 
   // Until then, a predecessor's subleases may run.
@@ -149,9 +160,14 @@ class Lender {
   std::map<uint64_t, Session> sessions_;
   double ceiling_ = std::numeric_limits<double>::infinity();
   double need_ = 0;
+  // The hosts that answer cannot spend the pool, so it waits longer for those that are silent.
+  bool short_handed_ = false;
   uint64_t holdings_ = 0;
   uint64_t deposits_ = 0;
   uint64_t rises_;
+  // The latest of any grant, and until when that planner may be looking for its predecessor's hosts.
+  uint64_t epoch_ = 0;
+  Time sought_until_ = kLongAgo;
   Time leased_until_ = kLongAgo;
   // The parts fit the pool until then.
   Time update_at_ = kNever;

@@ -20,7 +20,8 @@ std::optional<wire::Session> Spender::Show(Time now) {
       ended_.back().set_session(session_);
     }
     matcher_ = wanted_;
-    session_ = random_.Next() | 1;
+    session_ = host_ << kMoveBits | (session_ + 1) % (uint64_t{1} << kMoveBits);
+    epoch_ = 0;
     deposit_.Clear();
     rise_.reset();
   }
@@ -30,6 +31,7 @@ std::optional<wire::Session> Spender::Show(Time now) {
   message.set_lanes(host_lanes_);
   message.set_sent_us(Stamp(now));
   message.set_deposit(deposit_.number());
+  message.set_epoch(epoch_);
   message.mutable_ended()->Add(ended_.begin(), ended_.end());
   if (now >= FromStamp(deposit_.until_us())) return message;
   for (const wire::Escrow& kept : deposit_.escrows()) {
@@ -40,6 +42,7 @@ std::optional<wire::Session> Spender::Show(Time now) {
 }
 
 void Spender::OnDeposit(const wire::Deposit& deposit) {
+  if (deposit.session() == session_) epoch_ = std::max(epoch_, deposit.epoch());
   if (deposit_.number() - deposit.number() - 1 < kMostDeposits) return;
   // A successor deposits nothing until it has taken the escrows up.
   if (deposit.session() == session_ && deposit.escrows_size() > 0) deposit_ = deposit;

@@ -25,7 +25,7 @@ class Spender {
   };
 
   // `seed` must differ between processes.
-  Spender(uint32_t lanes, uint64_t seed) : host_lanes_(lanes), random_(seed) {}
+  Spender(uint32_t lanes, uint64_t seed) : host_lanes_(lanes), host_(HostOf(Random::Mix(seed)) | 1) {}
 
   // Takes no more subleases from its present matcher, unless that has the same name. The new session begins
   // when the last of them ends. An empty name only ends the session.
@@ -41,13 +41,14 @@ class Spender {
 
  private:
   uint32_t host_lanes_;
-  Random random_;
+  uint64_t host_;
   std::string wanted_;
   // The session, and whom it is with. 0 is none. An id is never used again.
   uint64_t session_ = 0;
   std::string matcher_;
   std::vector<wire::EndedSession> ended_;
   wire::Deposit deposit_;
+  uint64_t epoch_ = 0;
 
   double lanes_ = 0;
   Time until_ = kLongAgo;

@@ -25,12 +25,19 @@ inline constexpr Duration kLeaseTerm = std::chrono::seconds(6);
 inline constexpr Duration kFloorTerm = std::chrono::minutes(15);
 // A matcher that restarts within this time keeps its floor. A floor takes as long to move to another matcher.
 inline constexpr Duration kEscrowTerm = std::chrono::seconds(5);
+// The same while a planner answers it. A matcher that is away for longer finds that planner, or the next.
+inline constexpr Duration kShortEscrowTerm = kElection;
+// Without a cap, matchers that all restart within this time need no read.
+inline constexpr Duration kAssuranceTerm = std::chrono::seconds(10);
 
 // For a deadline of up to 200 ms, and for any. A restarted matcher waits out one or the other.
 inline constexpr Duration kUsualSublease = LongestLease(FromMillis(200));
 inline constexpr Duration kLongestSublease = LongestLease(kWindow);
 
-static_assert(kEscrowTerm > kLongestSublease, "a session must outlast its subleases");
+// A host that has left may count towards its matcher's spread, and subleases rest on that, for this long.
+inline constexpr Duration kLeaving = kSilence + kLongestSublease;
+
+static_assert(kShortEscrowTerm > kLongestSublease, "a session must outlast its subleases");
 static_assert(kLeaseTerm > kElection + 2 * kTenure + 2 * kHoldingPeriod, "a lease must outlast a takeover");
 static_assert(kElection + kLeaseTerm + kHoldingPeriod < std::chrono::seconds(10),
               "a silent region's lease must be in use within 10 s, also if the planner was there");
@@ -41,6 +48,10 @@ inline constexpr double kHeadroom = 1.3;
 inline constexpr double kWorthSending = 0.02;
 // Sums of shares are off by this much at most.
 inline constexpr double kRounding = 1e-9;
+
+// The low bits of a session's id count its host's moves. The rest stand for the host's process.
+inline constexpr int kMoveBits = 20;
+constexpr uint64_t HostOf(uint64_t session) { return session >> kMoveBits; }
 
 // A length by one clock, as another must time it so as to end no later, or no sooner.
 constexpr Duration NoLonger(Duration length) {

@@ -82,7 +82,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
         refill_(config_, *this, store_, quorum_, reports_),
         tenure_(*this, store_, quorum_),
         post_(*this),
-        leasing_(*this, tenure_, post_, reports_) {}
+        rolls_(*this, quorum_, Random::Mix(config_.seed)),
+        leasing_(*this, tenure_, rolls_, post_, reports_) {}
 
   void Start(Time now) override {
     started_at_ = ticked_at_ = tick_at_ = now;
@@ -227,6 +228,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   Refill refill_;
   Tenure tenure_;
   LeasePost post_;
+  RollCall rolls_;
   Leasing leasing_;
   GatewayLists gateway_lists_;
   MatcherDirectory matchers_{*this};
@@ -282,6 +284,7 @@ void MeshCoordinator::OnPeerDown(Time now, Peer& peer) {
   gateway_lists_.OnPeerUpOrDown(peer);
   matchers_.OnPeerDown(peer);
   quorum_.OnLinkGone(peer.link);
+  if (peer.Is(wire::Hello::COORDINATOR)) rolls_.OnLost(peer.hello.name());
   const auto same = [&](const Peer* other) {
     return other->Is(wire::Hello::COORDINATOR) && other->hello.name() == peer.hello.name();
   };
@@ -343,6 +346,7 @@ void MeshCoordinator::OnGatewayReport(Time now, wire::GatewayReport& report) {
 void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, wire::Message& message) {
   if (message.has_holding()) return OnHolding(now, peer, message);
   if (message.has_grant()) return post_.PassDown(message);
+  if (message.has_rolls()) return leasing_.OnRolls(now, peer, message.rolls());
   if (message.has_beat() || !IsOutsideHistory()) quorum_.OnColleagueMessage(now, peer, message);
   colleagues_.OnMessage(now, peer, message);
   if (peer.hello.name() == config_.name || !message.has_control()) return;
@@ -438,6 +442,7 @@ void MeshCoordinator::Restore(Time now, LinkId link, const std::string& author,
   absl::StatusOr<wire::State> next = refill_.Restore(now, request.restore(), author);
   if (!next.ok()) return desk_.Respond(link, request.tag(), FailedResponse(next.status()));
   tenure_.Claim(*next);
+  rolls_.Sign(now, *next);
   wire::Message done;
   done.mutable_admin_response()->set_tag(request.tag());
   done.mutable_admin_response()->mutable_changed()->set_version(next->version());
@@ -496,6 +501,7 @@ void MeshCoordinator::DoRound(Time now) {
     std::optional<wire::State> next = offered_ ? std::nullopt : refill_.Propose(now);
     if (!next) return;
     tenure_.Claim(*next);
+    rolls_.Sign(now, *next);
     return Write(now, *stored, *std::move(next));
   }
   // A version that cannot be released would only hold up the nodes that catch up from the store.
@@ -612,6 +618,7 @@ std::optional<wire::State> MeshCoordinator::Replan(Time now, const Election::Hea
 
 void MeshCoordinator::Publish(Time now, wire::State next, const Election::Hearing& hearing) {
   tenure_.Claim(next);
+  rolls_.Sign(now, next);
   if (now - changed_at_ > budget::kFloorTerm) next.mutable_plan()->clear_former_deadline_ms();
   next.mutable_plan()->set_planner_peers(hearing.peers);
   quorum_.NoteMembers(next);

@@ -63,6 +63,13 @@ void DoubtFloors(const wire::Policy& former, wire::State& state) {
   }
 }
 
+bool HasStandIns(const wire::State& state) {
+  return std::ranges::any_of(state.caps(), [](const wire::Cap& cap) {
+    return std::ranges::any_of(cap.floors().entries(),
+                               [](const Entry& entry) { return entry.matcher() == StandIn(entry.region()); });
+  });
+}
+
 bool NarrowDoubts(Time now, const Snapshot& snapshot, const ReportBook& reports,
                   google::protobuf::RepeatedPtrField<wire::Cap>& caps) {
   bool changed = false;

@@ -11,6 +11,8 @@ namespace tariff {
 // Gives each stand-in the whole of its cap. `former` is the policy from before, whose regions count too.
 void DoubtFloors(const wire::Policy& former, wire::State& state);
 
+bool HasStandIns(const wire::State& state);
+
 // Lowers each stand-in to what those of its region's expected hosts could spend that no matcher reports.
 // Returns whether it has changed any.
 bool NarrowDoubts(Time now, const Snapshot& snapshot, const ReportBook& reports,

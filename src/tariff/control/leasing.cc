@@ -109,6 +109,7 @@ void Leasing::Tick(Time now) {
   for (int index = 0; const wire::Policy::Region& region : snapshot.policy().regions())
     regions.push_back({region.name(), Find(region.name()), snapshot.plan().regions(index++).wish()});
   budget::Apportion(now, Find(""), regions);
+  if (const std::optional<budget::Office> office = tenure_.Office(now)) rolls_.Tick(now, *office, givers_);
   wire::Message message;
   for (auto& [region, giver] : givers_) {
     giver.OnRead(read_at);
@@ -137,10 +138,10 @@ bool Leasing::AwaitsEntry(Time now) const {
 
 std::optional<google::protobuf::RepeatedPtrField<wire::Cap>> Leasing::ProposeFloors(Time now, bool anyway) {
   Follow(now);
-  if (givers_.empty() || (!anyway && now < proposed_at_ + kFloorsGap && !AwaitsEntry(now)))
-    return std::nullopt;
+  if (givers_.empty()) return std::nullopt;
+  bool changed = rolls_.NeedsVersion(now);
+  if (!anyway && !changed && now < proposed_at_ + kFloorsGap && !AwaitsEntry(now)) return std::nullopt;
   auto caps = mesh_.snapshot()->state().caps();
-  bool changed = false;
   for (wire::Cap& cap : caps) {
     budget::Giver* giver = Find(cap.region());
     std::optional<wire::Floors> floors = giver != nullptr ? giver->Propose(now) : std::nullopt;

@@ -7,6 +7,7 @@
 #include "tariff/budget/giver.h"
 #include "tariff/control/lease_post.h"
 #include "tariff/control/report_book.h"
+#include "tariff/control/roll_call.h"
 #include "tariff/control/tenure.h"
 
 namespace tariff {
@@ -14,10 +15,13 @@ namespace tariff {
 // The planner's side of leased budgets: a giver for each cap, while this coordinator is in office.
 class Leasing {
  public:
-  Leasing(const MeshRole& mesh, Tenure& tenure, LeasePost& post, const ReportBook& reports)
-      : mesh_(mesh), tenure_(tenure), post_(post), reports_(reports) {}
+  Leasing(const MeshRole& mesh, Tenure& tenure, RollCall& rolls, LeasePost& post, const ReportBook& reports)
+      : mesh_(mesh), tenure_(tenure), rolls_(rolls), post_(post), reports_(reports) {}
 
   void OnHolding(Time now, const wire::Holding& holding);
+  void OnRolls(Time now, const Peer& colleague, const wire::Rolls& rolls) {
+    if (rolls_.OnMessage(colleague, rolls)) wake_at_ = now;
+  }
   Time NextWake() const { return wake_at_; }
   // Call it then, with each version, and several times a second.
   void Tick(Time now);
@@ -40,6 +44,7 @@ class Leasing {
 
   const MeshRole& mesh_;
   Tenure& tenure_;
+  RollCall& rolls_;
   LeasePost& post_;
   const ReportBook& reports_;
   // By the region of their cap. All are of the office `epoch_`, and have seen the version `followed_`.

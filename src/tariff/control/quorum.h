@@ -50,6 +50,9 @@ class Quorum {
   Assent HoldsNewest(Time now, Time since, Version newest) const;
   // How many more the fleet has.
   size_t others() const { return size() - 1; }
+  // Any two such sets of coordinators meet.
+  size_t Half() const { return (size() + 1) / 2; }
+  size_t Majority() const { return size() - Half() + 1; }
   // Whether one of the addresses that it was given for the others is known to be its own.
   bool lists_itself() const;
 
@@ -81,8 +84,6 @@ class Quorum {
   using Askers = std::map<LinkId, uint64_t>;
 
   size_t size() const { return others_ + 1 - (lists_itself() ? 1 : 0); }
-  size_t Half() const { return (size() + 1) / 2; }
-  size_t Majority() const { return size() - Half() + 1; }
   // By name, the latest beat of each colleague whose word still counts.
   std::map<std::string, const wire::Beat*> Words(Time now) const;
   // By name, the regions of those that it has met. Two addresses may have led to one of them.

@@ -17,6 +17,7 @@ void Tenure::Claim(wire::State& next) {
   since_ = next.version() == 1 ? std::optional(kLongAgo) : std::nullopt;
   plan.set_planner(mesh_.self().name());
   plan.set_epoch(next.version());
+  next.clear_rolls();
 }
 
 std::optional<budget::Office> Tenure::Office(Time now) {

@@ -5,6 +5,7 @@
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/estimate.h"
+#include "tariff/host/catching_up.h"
 #include "tariff/host/contain.h"
 #include "tariff/host/handoff.h"
 #include "tariff/host/matcher_links.h"
@@ -82,6 +83,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
 
   void Start(Time now) override {
     allowance_ = MakeSublease(now, *this, scheduler_, ledger_, config_.seed);
+    const std::string& name = config_.any_number && !config_.family.empty() ? config_.family : self().name();
+    catching_up_ = std::make_unique<CatchingUp>(now, *this, config_.matchers, name, config_.seed);
     matchers_.Start(now);
   }
 
@@ -99,9 +102,10 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void Collect(MetricSink& sink) const override;
 
  private:
-  bool OnPeerUp(Time /*now*/, Peer& peer) override {
+  bool OnPeerUp(Time now, Peer& peer) override {
     if (peer.IsControl()) return true;
     if (!peer.Is(wire::Hello::MATCHER) || peer.address.empty()) return false;
+    catching_up_->OnMatcherUp(now, peer);
     if (!current_) {
       wire::Message message;
       message.mutable_read_request();
@@ -111,6 +115,10 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   }
   void OnPeerDown(Time now, Peer& peer) override;
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
+  void OnPeerState(Time now, SnapshotPtr offered) override {
+    catching_up_->Hold(std::move(offered));
+    TakeVersion(now);
+  }
   void OnVersion(Time now) override;
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     if (peer.IsControl()) return;
@@ -119,6 +127,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     beat.set_trusted(matchers_.HasCurrentVersion(now));
     allowance_->FillBeat(now, peer, beat);
     beat.set_vouches(current_);
+    catching_up_->FillBeat(now, peer, current_, beat);
     if (scorers_changed_) *beat.mutable_scorers() = self().scorers();
     beat.set_leaving(drained_at_ != kNever);
     shelf_.DescribeInTurn(now, *beat.mutable_host());
@@ -157,6 +166,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   // 0 for its own matcher, and 1 for any that stands by.
   uint32_t SeatOf(const Peer& matcher) const { return matcher.hello.name() == matchers_.matcher() ? 0 : 1; }
   Time NextPulse() const;
+  void TakeVersion(Time now);
   void Apply(Time now);
   void FollowRanker(Time now);
   void OnWork(Time now, Peer& peer, wire::Work& work);
@@ -184,10 +194,12 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Runs runs_;
   RecentKeys recent_keys_;
   std::unique_ptr<Allowance> allowance_;
+  std::unique_ptr<CatchingUp> catching_up_;
   MatcherLinks matchers_{*this,
                          ContactsOf(config_),
                          {[this](const Peer& matcher) { return allowance_->CanBeFedBy(matcher); },
                           [this](Time now, const std::string& matcher) { allowance_->MoveTo(now, matcher); },
+                          [this](Time now) { return !current_ || catching_up_->Bound(now); },
                           [this] { return shelf_.only_finishes(); },
                           [this](Time now, const Peer& matcher) {
                             if (!recent_keys_.empty()) Send(matcher, recent_keys_.Describe(now));
@@ -219,6 +231,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
 void HostRole::OnPeerDown(Time now, Peer& peer) {
   matchers_.OnPeerDown(now, peer);
   if (peer.IsControl()) return;
+  catching_up_->OnMatcherDown(peer);
   for (const uint64_t key : runs_.KeysOn(peer.link)) Cancel(now, key, peer.link, std::nullopt);
 }
 
@@ -243,11 +256,17 @@ void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (peer.IsControl() || allowance_->OnMessage(now, peer, message)) return;
   if (message.has_work()) return OnWork(now, peer, *message.mutable_work());
   if (message.has_cancel()) return Cancel(now, message.cancel().key(), peer.link, message.cancel().id());
-  if (current_ || !snapshot()) return;
-  const bool read = message.has_read_reply() && Version{message.read_reply().version()} <= version();
-  if (!read) return;
-  current_ = true;
-  Apply(now);
+  catching_up_->OnMessage(peer, message);
+  TakeVersion(now);
+}
+
+void HostRole::TakeVersion(Time now) {
+  Adopt(now, catching_up_->Release(now));
+  if (!current_ && catching_up_->CaughtUp()) {
+    current_ = true;
+    Apply(now);
+  }
+  if (catching_up_->HoldsAChange()) Announce(now);
 }
 
 void HostRole::OnVersion(Time now) {
@@ -299,7 +318,7 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   const bool held = work.has_resume()
                         ? product != nullptr && product->finishes && MayResume(*pipeline, version(), work)
                         : product == nullptr || product->served();
-  const bool able = current_ && scheduler_.lanes().allowance() > 0 && held;
+  const bool able = current_ && !catching_up_->HoldsAChange() && scheduler_.lanes().allowance() > 0 && held;
   const Duration time_left =
       able ? std::clamp(Duration(work.time_left_us()), {}, snapshot()->deadline()) - copy.waited : Duration{};
   if (time_left <= Duration::zero())
@@ -429,8 +448,8 @@ void HostRole::ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Mes
 void HostRole::Announce(Time now) {
   warm_ = now >= scheduler_.lanes().usable_from();
   connected_ = scheduler_.lanes().connected();
-  const bool serving =
-      warm_ && seated_ && connected_ && shelf_.serves_any() && !scheduler_.hung() && drained_at_ == kNever;
+  const bool serving = warm_ && seated_ && connected_ && shelf_.serves_any() && !scheduler_.hung() &&
+                       drained_at_ == kNever && !catching_up_->HoldsAChange();
   if (std::exchange(serving_, serving) != serving) SendBeats(now);
 }
 
@@ -447,11 +466,12 @@ Time HostRole::NextTick() const {
     return kLongAgo;
   return std::min({scheduler_.NextWake(), warm_ ? kNever : scheduler_.lanes().usable_from(),
                    notice_given_ ? kNever : drained_at_, allowance_->NextWake(), matchers_.NextWake(),
-                   NextPulse()});
+                   catching_up_->NextRelease(), NextPulse()});
 }
 
 void HostRole::OnTick(Time now) {
   if (ranker_.Revision() != revision_) FollowRanker(now);
+  if (now >= catching_up_->NextRelease()) TakeVersion(now);
   matchers_.OnWake(now);
   allowance_->OnWake(now);
   // An answer that is ready does for a pulse.

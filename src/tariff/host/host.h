@@ -27,6 +27,8 @@ struct HostConfig {
   // Off for the lab's rivals, whose matchers expect no warmth. The pace is then the mean of warm and cold
   // work.
   bool tells_warm_from_cold = true;
+  // If each process makes up its own `name`: what its predecessor's had in common with it.
+  std::string family{};
 };
 
 // Runs baselines first, buys optional steps by worth per cost, and meters its allowance.

@@ -185,8 +185,9 @@ void MatcherLinks::Relink(Time now) {
     }
   }
   std::erase_if(wanted_, [&](const auto& entry) { return now >= entry.second.kept_until; });
-  std::vector<std::string> addresses =
-      answering == 0 || groups_.empty() ? contacts_ : std::vector<std::string>();
+  std::vector<std::string> addresses = answering == 0 || groups_.empty() || hooks_.needs_contacts(now)
+                                           ? contacts_
+                                           : std::vector<std::string>();
   for (const auto& [name, wanted] : wanted_) addresses.push_back(wanted.address);
   mesh_.KeepLinks(now, addresses);
 }

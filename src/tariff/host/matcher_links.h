@@ -20,6 +20,8 @@ class MatcherLinks {
     // Whether the host could spend anything under that matcher.
     std::function<bool(const Peer&)> can_feed;
     std::function<void(Time, const std::string& matcher)> on_move;
+    // Whether it needs its contacts' word, though a matcher answers.
+    std::function<bool(Time)> needs_contacts;
     // Whether it has no baseline, and so is of use only at a matcher that has other hosts.
     std::function<bool()> needs_company;
     // After a move, once the new matcher has been told.

@@ -17,6 +17,8 @@ constexpr Duration kUnanswered = 2 * kShortLease;
 // Unlike kNever, it leaves room for arithmetic.
 constexpr Time kNoLapse = Time(-kLongAgo.time_since_epoch());
 
+int64_t EchoOf(Time now, const Peer& matcher) { return matcher.clock.Echo(now).value_or(Stamp(kLongAgo)); }
+
 class Sublease final : public Allowance {
  public:
   Sublease(Time started, MeshRole& host, Scheduler& scheduler, Ledger* ledger, uint64_t seed)
@@ -143,8 +145,10 @@ void Sublease::FillBeat(Time now, const Peer& matcher, wire::Beat& beat) {
   // Pulses are beats too, and need not carry it.
   const bool due = matcher.link != shown_on_ || now >= shown_at_ + kBeatPeriod;
   if (!due || show_at_ != kNever || matcher.hello.name() != spender_.matcher()) return;
-  if (std::optional<wire::Session> session = spender_.Show(now))
+  if (std::optional<wire::Session> session = spender_.Show(now)) {
+    session->set_echo_us(EchoOf(now, matcher));
     *beat.mutable_session() = *std::move(session);
+  }
   shown_on_ = matcher.link;
   shown_at_ = now;
 }
@@ -157,6 +161,7 @@ void Sublease::Show(Time now, Duration wish) {
   *message.mutable_session() = *std::move(session);
   message.mutable_session()->set_wish_us(wish.count());
   for (const Peer* peer : host_.peers()) {
+    message.mutable_session()->set_echo_us(EchoOf(now, *peer));
     if (peer->hello.name() == spender_.matcher()) host_.SendCopy(*peer, message);
   }
   message.mutable_session()->clear_id();

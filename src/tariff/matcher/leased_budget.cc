@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <optional>
 #include <set>
 #include <tuple>
@@ -9,6 +10,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "tariff/budget/lender.h"
+#include "tariff/matcher/assurances.h"
 #include "tariff/matcher/crews.h"
 #include "tariff/matcher/pool_wishes.h"
 #include "tariff/policy/crew_size.h"
@@ -52,6 +54,7 @@ class LeasedBudget final : public HostsBudget {
       : matcher_(matcher),
         roster_(roster),
         lender_(started, {matcher.self().name(), matcher.self().region(), Random::Mix(seed)}),
+        assurances_(started),
         relinked_at_(started + kRelinking),
         asked_at_(started) {}
 
@@ -123,6 +126,7 @@ class LeasedBudget final : public HostsBudget {
   MatcherRole& matcher_;
   Roster& roster_;
   budget::Lender lender_;
+  Assurances assurances_;
   absl::flat_hash_map<LinkId, Lessee> lessees_;
   // From then on its peers can show whether it has missed a version. kNever once it has caught up.
   Time relinked_at_;
@@ -130,8 +134,10 @@ class LeasedBudget final : public HostsBudget {
   // When it last asked for a read, and the last that has ended.
   Time asked_at_;
   std::optional<Read> read_;
-  // Hosts that would come here, and wait for the next grant.
+  // Hosts that would come here: those that wait for the next grant, and those that had waited for a recent
+  // one.
   std::set<LinkId> askers_;
+  std::map<LinkId, Time> invited_until_;
   Time granted_at_ = kLongAgo;
   // The start of the latest cap.
   Version capped_since_{};
@@ -180,7 +186,7 @@ void LeasedBudget::OnRead(Time now, bool partial) {
 
 // Without a read it goes on with the newest version that a router has, unless a host shows a later change.
 // But its predecessor may have taken a first cut that all these have missed. So with no cap, a restarted
-// matcher also needs a host's word that a matcher which has caught up is no newer.
+// matcher also needs its hosts' word: that a matcher which has caught up is no newer, or its predecessor was.
 void LeasedBudget::OnTick(Time now) {
   const auto is_ahead = [&](const Peer* peer) {
     return peer->version > matcher_.version() &&
@@ -190,7 +196,8 @@ void LeasedBudget::OnTick(Time now) {
     return peer->Is(wire::Hello::HOST) && peer->beat.trusted();
   };
   if (now < relinked_at_ || std::ranges::any_of(matcher_.peers(), is_ahead)) return;
-  if (was_trusted_ || lender_.capped() || std::ranges::any_of(matcher_.peers(), is_witness))
+  if (was_trusted_ || lender_.capped() || std::ranges::any_of(matcher_.peers(), is_witness) ||
+      assurances_.Repeated(matcher_.peers()))
     relinked_at_ = kNever;
 }
 
@@ -238,6 +245,7 @@ std::vector<LinkId> LeasedBudget::OnVersion(Time now) {
 
 void LeasedBudget::OnPeerDown(Time now, Peer& peer) {
   askers_.erase(peer.link);
+  invited_until_.erase(peer.link);
   if (const auto lessee = lessees_.extract(peer.link)) lender_.Aim(now, lessee.mapped().session, 0, 0);
   Update(now);
 }
@@ -249,10 +257,12 @@ bool LeasedBudget::OnMessage(Time now, Peer& peer, wire::Message& message) {
     lender_.OnGrant(now, message.grant());
     aim_at_ = granted_at_ = now;
     for (const LinkId link : std::exchange(askers_, {})) {
+      invited_until_[link] = now + budget::kSilence;
       if (Peer* host = matcher_.FindPeer(link)) matcher_.SendBeat(now, *host);
     }
     return true;
   }
+  if (message.has_beat() && lender_.capped() && peer.version >= capped_since_) assurances_.Revoke(peer);
   if (message.beat().has_session()) OnSession(now, peer, message.beat().session());
   if (message.has_session()) OnSession(now, peer, message.session());
   if (message.beat().has_sublease() && lender_.capped()) OnStatedLanes(now, peer);
@@ -301,7 +311,16 @@ void LeasedBudget::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
     if (askers_.empty()) lender_.Probe(now);
     askers_.insert(peer.link);
   }
-  beat.set_takes_hosts(trusted() && lender_.TakesHosts(now) && !askers_.contains(peer.link));
+  if (asks) invited_until_[peer.link] = now + budget::kSilence;
+  // While the planner admits nobody, only a host that has lost its own matcher gains by coming.
+  const auto invited = invited_until_.find(peer.link);
+  const bool welcome = lender_.Admits() || peer.beat.sublease().lanes() == 0 ||
+                       (invited != invited_until_.end() && now < invited->second);
+  beat.set_takes_hosts(trusted() && lender_.TakesHosts(now) && welcome && !askers_.contains(peer.link));
+  if (trusted() && !lender_.capped()) {
+    const double lanes = peer.beat.matcher() == matcher_.self().name() ? peer.hello.lanes() : 0;
+    assurances_.Give(now, peer, lanes * snapshot().policy().host_budget(), beat);
+  }
   const auto lessee = lender_.capped() ? lessees_.find(peer.link) : lessees_.end();
   if (lessee != lessees_.end()) *beat.mutable_deposit() = lender_.Deposit(now, lessee->second.session);
 }
@@ -473,6 +492,7 @@ void LeasedBudget::Update(Time now) {
     if (lender_.OwesDeposit(now, lessee.session)) matcher_.SendBeat(now, host, /*urgent=*/true);
   });
   for (wire::Holding& holding : lender_.Holdings(now)) {
+    holding.set_unaware(assurances_.Unrevoked(now));
     wire::Message message;
     *message.mutable_holding() = std::move(holding);
     matcher_.SendUp(now, message);

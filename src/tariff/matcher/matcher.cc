@@ -9,6 +9,7 @@
 #include "tariff/matcher/orders.h"
 #include "tariff/membership/attachment.h"
 #include "tariff/membership/groups.h"
+#include "tariff/membership/vows.h"
 #include "tariff/mesh/matcher_directory.h"
 #include "tariff/mesh/router_role.h"
 #include "tariff/policy/lineage.h"
@@ -135,6 +136,7 @@ class Matcher final : public MatcherRole {
   MatcherDirectory directory_{*this};
   HostLinks hosts_{self().name(), roster_};
   HostsAhead hosts_ahead_;
+  membership::VowBook vows_;
   Trader trader_;
   Books books_;
   Orders orders_;
@@ -307,6 +309,7 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   budget_->FillBeat(now, peer, beat);
   if (peer.Is(wire::Hello::HOST)) {
     beat.set_leaving(leaving());
+    vows_.Answer(now, started_at_, peer.beat, beat);
     orders_.StateTenants(peer, beat);
     if (hosts_.attached() == 0 && !hosts_.stands_by_for().empty())
       beat.mutable_cell()->set_stands_by_for(hosts_.stands_by_for());
@@ -350,7 +353,9 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (from_host && message.has_beat()) {
     // One that has just moved here may have been kept waiting for a first cap.
     if (!CanWait(peer)) Offer(peer);
+    const bool vowed = vows_.OnBeat(now, peer.beat);
     hosts_.OnBeat(now, peer, CanWait(peer));
+    if (vowed) SendBeat(now, peer);
   }
   if (budget_->OnMessage(now, peer, message)) return;
   if (message.has_work() && peer.Is(wire::Hello::GATEWAY)) return OnWork(now, peer, std::move(message));

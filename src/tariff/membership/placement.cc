@@ -11,15 +11,15 @@
 namespace tariff::membership {
 namespace {
 
+uint64_t Score(uint64_t key, uint64_t candidate) { return Random::Mix(key ^ candidate); }
+
+}  // namespace
+
 uint64_t Hash(std::initializer_list<std::string_view> parts) {
   uint64_t hash = 0;
   for (const char byte : Digest(parts).substr(0, sizeof hash)) hash = hash << 8 | static_cast<uint8_t>(byte);
   return hash;
 }
-
-uint64_t Score(uint64_t key, uint64_t candidate) { return Random::Mix(key ^ candidate); }
-
-}  // namespace
 
 uint32_t ShardCount(const Group& group) {
   return std::max(1U, std::min(group.scarcest / kScarcestInAShard, group.hosts / kHostsInAShard));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <initializer_list>
 #include <map>
 #include <span>
 #include <string>
@@ -39,6 +40,9 @@ inline constexpr double kLoadBound = 1.2;
 uint32_t ShardCount(const Group& group);
 // How many of them a pool of that size keeps to.
 uint32_t ShardsOfPool(uint32_t hosts, uint32_t shards);
+
+// The same on every node.
+uint64_t Hash(std::initializer_list<std::string_view> parts);
 
 // Which matchers a host prefers: rendezvous hashing (Thaler and Ravishankar). Shards are too few to balance
 // by chance, so they are placed with bounded loads (Mirrokni, Thorup and Zadimoghaddam). Nodes with the same

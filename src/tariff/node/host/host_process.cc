@@ -24,6 +24,7 @@ HostConfig WithName(HostConfig host, const Credential& own) {
     const std::string of_key = own.name.substr(own.name.rfind('/') + 1);
     host.name = IsShared(own) || of_key == "any" ? ProcessName() : of_key;
   }
+  if (host.name == ProcessName()) host.family = MachineName();
   if (uint32_t number = 0; absl::SimpleAtoi(host.name, &number) && absl::StrCat(number) == host.name) {
     host.number = number;
     host.any_number = false;

@@ -1,0 +1,107 @@
+// Operators' commands, status and metrics.
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "tariff/admin/change.h"
+#include "tariff/admin/metrics.h"
+#include "tariff/admin/nodes.h"
+#include "tariff/admin/permission.h"
+#include "tariff/admin/product_change.h"
+#include "tariff/admin/response.h"
+#include "tariff/control/mesh_coordinator.h"
+
+namespace tariff {
+
+void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& caller,
+                                      wire::Message&& message) {
+  if (!message.has_admin_request()) return Drop(now, link);
+  const wire::AdminRequest& request = message.admin_request();
+  const auto fail = [&](const absl::Status& why) { desk_.Respond(link, request.tag(), FailedResponse(why)); };
+  if (absl::Status allowed = MayAsk(caller, request); !allowed.ok()) return fail(allowed);
+  if (draining_) return fail(absl::UnavailableError("the coordinator is shutting down"));
+  if (absl::Status started = refill_.CheckCanStart(); !started.ok()) return fail(started);
+  if (request.has_status()) {
+    if (!snapshot()) return fail(absl::UnavailableError("the coordinator knows no version yet"));
+    const std::string& product = request.status().product();
+    if (!product.empty() && !snapshot()->pipelines().Named(product))
+      return fail(FindProduct(snapshot()->policy(), product).status());
+    wire::AdminResponse response;
+    *response.mutable_status() = Status(now, product);
+    if (request.status().with_nodes()) {
+      FleetView view;
+      reports_.Fill(now, view);
+      ListNodes(*snapshot(), view, *response.mutable_status());
+      ListInventories(now, reports_, *response.mutable_status());
+      reports_.usage().Describe(now, *response.mutable_status());
+    }
+    return desk_.Respond(link, request.tag(), std::move(response));
+  }
+  // Routers may hold a change that the store has lost, and to make another first would fork the history. A
+  // cut would also leave nothing to the matchers that have yet to report.
+  if (request.has_change() && snapshot() && now < std::max(warm_at_, first_version_at_ + kWarmUp) &&
+      (now < warm_at_ - kWarmUp + kHeardWithin || ShareHeard(now) < 1))
+    return fail(absl::UnavailableError("the coordinator has yet to hear every region"));
+  if (request.has_restore()) return Restore(now, link, caller.name, request);
+  const bool was_changing = desk_.changing();
+  desk_.OnRequest(now, link, caller, request);
+  if (desk_.changing() && !was_changing) Share(now, Audience::kAll);
+}
+
+void MeshCoordinator::Restore(Time now, LinkId link, const std::string& author,
+                              const wire::AdminRequest& request) {
+  absl::StatusOr<wire::State> next = refill_.Restore(now, request.restore(), author);
+  if (!next.ok()) return desk_.Respond(link, request.tag(), FailedResponse(next.status()));
+  tenure_.Claim(*next);
+  rolls_.Sign(now, *next);
+  wire::Message done;
+  done.mutable_admin_response()->set_tag(request.tag());
+  done.mutable_admin_response()->mutable_changed()->set_version(next->version());
+  store_.Swap(now, store_.Behind().value_or(version()), *std::move(next),
+              [this, link, done](Time, const absl::Status& stored) {
+                const wire::AdminResponse& response = done.admin_response();
+                if (stored.ok()) return quorum_.SendAfter(Version{response.changed().version()}, link, done);
+                desk_.Respond(link, response.tag(),
+                              FailedResponse(absl::UnavailableError(absl::StrCat(
+                                  "the store did not confirm the restore: ", stored.message()))));
+              });
+}
+
+wire::FleetStatus MeshCoordinator::Status(Time now, const std::string& product) const {
+  if (!snapshot()) {
+    wire::FleetStatus status;
+    status.set_coordinator(config_.name);
+    return status;
+  }
+  FleetView view;
+  view.coordinator = config_.name;
+  view.product = product;
+  view.reaches_store = store_.Reachable(now);
+  view.change_age = now - changed_at_;
+  reports_.Fill(now, view);
+  colleagues_.Fill(now, quorum_.others(), view);
+  ahead_.Fill(view);
+  wire::FleetStatus status = MakeStatus(*snapshot(), view);
+  status.set_hears_too_few(!quorum_.CanRelease(now));
+  status.set_store_awaits(refill_.Awaited());
+  status.set_store_behind(!status.store_awaits().empty());
+  learning_.Describe(now, status);
+  price_moves_.Describe(now, status);
+  stages_.Describe(status);
+  return status;
+}
+
+void MeshCoordinator::Collect(MetricSink& sink) const {
+  CollectFleet(Status(ticked_at_), sink);
+  sink.Gauge("tariff_planner_elected", "1 on the coordinator that plans.",
+             IsPlanner() && CanWrite(ticked_at_) ? 1 : 0);
+  sink.Gauge("tariff_store_behind", "1 while the store lacks a version that coordinators hold.",
+             refill_.Awaited().empty() ? 0 : 1);
+  sink.Counter("tariff_planner_solves_total", "Times that this coordinator solved for prices.",
+               static_cast<double>(planner_.solves()));
+  constexpr std::string_view kHelp = "Plans that this coordinator tried to store.";
+  sink.Counter("tariff_planner_plans_total", kHelp, static_cast<double>(plans_), {{"outcome", "stored"}});
+  sink.Counter("tariff_planner_plans_total", kHelp, static_cast<double>(failed_plans_),
+               {{"outcome", "failed"}});
+}
+
+}  // namespace tariff

@@ -1,0 +1,83 @@
+// Stands for planner, and stores plans and floors while it is that.
+#include <algorithm>
+#include <utility>
+
+#include "tariff/admin/power_caps.h"
+#include "tariff/control/mesh_coordinator.h"
+
+namespace tariff {
+namespace {
+
+// Plans wait for operators' changes, but a stream of changes must not stop them for good.
+constexpr Duration kLongestYield = FromMillis(2000);
+
+}  // namespace
+
+void MeshCoordinator::Govern(Time now) {
+  Election::Hearing hearing = colleagues_.Listen(now);
+  hearing.planner = hearing.planner || IsPlanner();
+  // Its predecessor planned, and the others will wait for it.
+  if (!IsPlanner() && snapshot()->plan().planner() == config_.name)
+    return Publish(now, NextVersion(), hearing);
+  if (const Election::Move move = election_.Decide(now, hearing);
+      move != Election::Move::kWait && !IsPlanner()) {
+    wire::State next = NextVersion();
+    if (move == Election::Move::kStand) return Publish(now, std::move(next), hearing);
+    next.set_challenge(next.version());
+    return Write(now, version(), std::move(next));
+  }
+  if (IsPlanner() && !desk_.changing()) MakeDueChange(now);
+  if (!IsPlanner() || (ChangeUnderWay(now) && now - unopposed_at_ < kLongestYield)) return;
+  std::optional<wire::State> next = now < warm_at_ ? std::nullopt : Replan(now, hearing);
+  if (auto caps = leasing_.ProposeFloors(now, next.has_value())) {
+    if (!next) next = NextVersion();
+    *next->mutable_caps() = *std::move(caps);
+  }
+  if (next) Publish(now, *std::move(next), hearing);
+}
+
+void MeshCoordinator::MakeDueChange(Time now) {
+  const int64_t unix_ms = config_.unix_ms ? config_.unix_ms() : snapshot()->state().change().unix_ms();
+  std::optional<wire::ChangeRequest> move =
+      now < warm_at_ ? std::nullopt : DuePowerCap(unix_ms, snapshot()->state());
+  if (!move) move = stages_.Decide(now);
+  if (!move) return;
+  move->set_unix_ms(unix_ms);
+  wire::AdminRequest request;
+  *request.mutable_change() = *std::move(move);
+  desk_.OnRequest(now, LinkId{}, {Credential::Kind::kOperator, kStageAuthor}, request);
+}
+
+std::optional<wire::State> MeshCoordinator::Replan(Time now, const Election::Hearing& hearing) {
+  const Duration period = hearing.peers < hearing.all_peers ? Election::kSignOfLife : Planner::kPeriod;
+  const bool due = now - published_at_ >= period || election_.challenged();
+  std::optional<wire::State> next =
+      planner_.Replan(now, snapshot(), reports_, demand_, due, leasing_.Stranded(now));
+  if (auto counts = reports_.RecountGateways(*snapshot(), now - kReportLife)) {
+    if (!next) next = NextVersion();
+    *next->mutable_gateway_counts() = *std::move(counts);
+  }
+  for (const std::string& name : drains_.Find(now, *snapshot(), reports_)) {
+    if (!next) next = NextVersion();
+    auto& drained = *next->mutable_policy()->mutable_drained();
+    drained.erase(std::ranges::find(drained, name));
+  }
+  return next;
+}
+
+void MeshCoordinator::Publish(Time now, wire::State next, const Election::Hearing& hearing) {
+  tenure_.Claim(next);
+  rolls_.Sign(now, next);
+  if (now - changed_at_ > budget::kFloorTerm) next.mutable_plan()->clear_former_deadline_ms();
+  next.mutable_plan()->set_planner_peers(hearing.peers);
+  quorum_.NoteMembers(next);
+  writing_ = true;
+  unopposed_at_ = now;
+  store_.Swap(now, version(), std::move(next), [this](Time at, const absl::Status& status) {
+    writing_ = false;
+    ++(status.ok() ? plans_ : failed_plans_);
+    if (status.ok()) published_at_ = at;
+  });
+}
+
+}  // namespace tariff

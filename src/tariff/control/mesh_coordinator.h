@@ -1,0 +1,226 @@
+#pragma once
+
+#include "tariff/admin/price_moves.h"
+#include "tariff/control/colleagues.h"
+#include "tariff/control/coordinator.h"
+#include "tariff/control/election.h"
+#include "tariff/control/ended_drains.h"
+#include "tariff/control/gateway_lists.h"
+#include "tariff/control/inventories.h"
+#include "tariff/control/learning_desk.h"
+#include "tariff/control/leasing.h"
+#include "tariff/control/operator_desk.h"
+#include "tariff/control/planner.h"
+#include "tariff/control/quorum.h"
+#include "tariff/control/refill.h"
+#include "tariff/control/registrar.h"
+#include "tariff/control/report_batch.h"
+#include "tariff/control/report_book.h"
+#include "tariff/control/routers_ahead.h"
+#include "tariff/control/stage_watch.h"
+#include "tariff/control/store_link.h"
+#include "tariff/mesh/mesh_role.h"
+
+namespace tariff {
+
+// The coordinator's parts, wired together. coordinator.cc has its links and rounds, and the files named
+// coordinator_JOB.cc have its jobs: reports, planning and operators' commands.
+class MeshCoordinator final : public Coordinator, public MeshRole {
+ public:
+  MeshCoordinator(CoordinatorConfig config, Network& network, Store& store);
+
+  void Start(Time now) override {
+    started_at_ = ticked_at_ = tick_at_ = now;
+    Restart(now);
+    KeepLinks(now, config_.peers);
+    quorum_.Start(now);
+    store_.Start(now);
+  }
+
+  bool Serving() const override { return snapshot() && !draining_; }
+  void Drain(Time now) override {
+    draining_ = true;
+    SendBeats(now);
+  }
+  bool Drained() const override { return draining_ && !desk_.changing(); }
+
+  wire::FleetStatus Status(Time now) const override { return Status(now, ""); }
+  wire::FleetStatus Status(Time now, const std::string& product) const;
+  void Collect(MetricSink& sink) const override;
+
+ private:
+  static constexpr Duration kTick = kBeatPeriod / 2;
+  // Between two in a wide fleet that both leave the planning to a third.
+  static constexpr Duration kFollowersPeriod = 2 * kBeatPeriod;
+  // Of the second link to a colleague, while the first works.
+  static constexpr Duration kSpareLinkPeriod = FromMillis(2000);
+  // An urgent report waits this long for others like it.
+  static constexpr Duration kHurry = FromMillis(30);
+  static constexpr Duration kHeardWithin = Colleagues::kHeardWithin;
+  // After a start, a stall or a cut, the time for links to come up and for every matcher to report.
+  static constexpr Duration kWarmUp = FromMillis(1500);
+
+  bool OnPeerUp(Time /*now*/, Peer& peer) override {
+    gateway_lists_.OnPeerUpOrDown(peer);
+    matchers_.OnPeerUp(peer);
+    return true;
+  }
+  void OnPeerDown(Time now, Peer& peer) override;
+  void OnPeerState(Time now, SnapshotPtr state) override;
+  // A router's key must not choose between two histories, so it may only add to the store's.
+  void OnHandedBack(Time now, const SnapshotPtr& state) override {
+    if (!snapshot()) {
+      const SnapshotPtr restored = store_.BareRestore();
+      if (restored && restored->state().fleet() == state->state().fleet()) OnPeerState(now, state);
+      return;
+    }
+    AccountsFor(*state, *snapshot()) ? OnPeerState(now, state) : refill_.KeepRoutersCopy(state);
+  }
+  void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
+  void OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) override;
+  void OnCallerGone(Time /*now*/, LinkId link) override {
+    desk_.OnCallerGone(link);
+    quorum_.OnLinkGone(link);
+  }
+  void OnVersion(Time now) override;
+  SnapshotPtr StateFor(const Peer& peer) const override {
+    if (peer.Is(wire::Hello::COORDINATOR)) return snapshot();
+    return ahead_.IsAhead(peer.hello.name(), peer.version) ? nullptr : quorum_.released();
+  }
+  // Colleagues have each plan from its planner and from the store.
+  bool CanWait(const Peer& peer) const override {
+    return peer.Is(wire::Hello::COORDINATOR) && !IsPlanner() && GetsPlansElsewhere(peer);
+  }
+  Duration WishedPeriod(Time now, const Peer& peer) const override {
+    if (peer.address.empty()) return kBeatPeriod;
+    if (IsSpare(now, peer)) return kSpareLinkPeriod;
+    return FollowsPlanner(now) && peer.hello.name() != snapshot()->plan().planner() ? kFollowersPeriod
+                                                                                    : kBeatPeriod;
+  }
+  void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
+    beat.set_reaches_control(peer.Is(wire::Hello::COORDINATOR) ? store_.Reachable(now) : AnswersReads(now));
+    beat.set_apart(!quorum_.HearsMajority(now));
+    beat.set_vouches(quorum_.caught_up() && !IsOutsideHistory());
+  }
+  Time NextTick() const override { return std::min(NextRound(), leasing_.NextWake()); }
+  void OnTick(Time now) override {
+    leasing_.Tick(now);
+    if (now >= NextRound()) DoRound(now);
+  }
+
+  Time NextRound() const { return SharesWithBeats() ? swept_at() : tick_at_; }
+  void DoRound(Time now);
+  void OnHolding(Time now, const Peer& from, wire::Message& message);
+  // Beats have just been sent, whose writes the reports can share.
+  bool SharesWithBeats() const { return wide() && swept_at() > ticked_at_; }
+  bool FollowsPlanner(Time now) const { return wide() && HearsPlanner(now); }
+  bool IsSpare(Time now, const Peer& link) const;
+  bool IsAhead(Time now, const Peer& router);
+  void OnColleagueMessage(Time now, const Peer& peer, wire::Message& message);
+  void OnCellReport(Time now, wire::CellReport& report);
+  void OnGatewayReport(Time now, wire::GatewayReport& report);
+  void OnRelayed(Time now, wire::Control& batch);
+  void OnReadRequest(Time now, LinkId link, uint64_t id);
+  // Returns whether the report is news.
+  bool File(Time now, const wire::CellReport& report);
+  bool File(Time now, const wire::GatewayReport& report);
+  bool FileEncoded(Time now, const std::string& report);
+  void Restart(Time now) {
+    election_.Restart(now);
+    warm_at_ = now + kWarmUp;
+  }
+  void TakeOffer(Time now);
+  // Only higher numbers are offered unasked. Its colleagues can now refill the store, or stop writing to it.
+  void ShowVersion(Time now) {
+    shown_at_ = now;
+    for (const Peer* colleague : coordinators()) network().SendState(colleague->link, snapshot());
+  }
+  // Only the planner is in a hurry for reports. The others have them with their next beat.
+  enum class Audience { kPlanner, kAll };
+  void Share(Time now, Audience audience);
+  wire::State NextVersion() const {
+    wire::State next = snapshot()->state();
+    next.set_version(next.version() + 1);
+    return next;
+  }
+  void Write(Time now, Version expected, wire::State next) {
+    writing_ = true;
+    store_.Swap(now, expected, std::move(next), [this](Time, const absl::Status&) { writing_ = false; });
+  }
+  void Restore(Time now, LinkId link, const std::string& author, const wire::AdminRequest& request);
+  void Govern(Time now);
+  void MakeDueChange(Time now);
+  std::optional<wire::State> Replan(Time now, const Election::Hearing& hearing);
+  void Publish(Time now, wire::State next, const Election::Hearing& hearing);
+  bool HearsPlanner(Time now) const { return colleagues_.HearsPlanner(now); }
+  double ShareHeard(Time now) const { return snapshot() ? reports_.ShareHeard(now, *snapshot()) : 0; }
+  // Its version is of another history than the store's. It then has no part in polls, so that only one of the
+  // two has reads and a planner.
+  bool IsOutsideHistory() const { return refill_.Forked() && !store_.LacksOnlyRival(); }
+  bool IsPlanner() const { return tenure_.held(); }
+  bool CanWrite(Time now) const {
+    return store_.Reachable(now) && !store_.Behind() && quorum_.CanRelease(now);
+  }
+  // Routers turn to their neighbours otherwise, for reports too. What it cannot release is of no use to them.
+  bool AnswersReads(Time now) const {
+    const bool releases = quorum_.released() == snapshot() || quorum_.CanRelease(now);
+    return (store_.Reachable(now) && releases) || (quorum_.CanPoll(now) && !IsOutsideHistory());
+  }
+  bool ChangeUnderWay(Time now) const { return desk_.changing() || colleagues_.AreChanging(now); }
+  // What a drain leaves of a divided budget is idle until the next plan.
+  bool ChangeMayIdleLanes(Time now) const {
+    return now - changed_at_ < kTick && !snapshot()->policy().drained().empty() &&
+           snapshot()->DividesBudgets();
+  }
+
+  CoordinatorConfig config_;
+  StoreLink store_;
+  Quorum quorum_;
+  LearningDesk learning_;
+  ReportBook reports_;
+  OperatorDesk desk_;
+  RoutersAhead ahead_;
+  Refill refill_;
+  Tenure tenure_;
+  LeasePost post_;
+  RollCall rolls_;
+  Leasing leasing_;
+  GatewayLists gateway_lists_;
+  MatcherDirectory matchers_{*this};
+  Registrar registrar_;
+  Election election_;
+  Colleagues colleagues_{*this};
+  DemandTracker demand_;
+  Planner planner_{config_.learning};
+  EndedDrains drains_;
+  StageWatch stages_;
+  ReportBatch unshared_;
+  wire::Control only_planner_has_;
+  absl::flat_hash_set<size_t> filed_;
+  Time filed_since_ = kLongAgo;
+  wire::CellReport parsed_;  // kept for its memory
+  // A colleague's state, until it may be adopted.
+  SnapshotPtr offered_;
+  Time started_at_;
+  // When it first had a version, unless that began the fleet.
+  Time first_version_at_ = kLongAgo;
+  Time warm_at_;
+  Time shown_at_ = kLongAgo;
+  Time tick_at_ = kNever;
+  Time ticked_at_;
+  PriceMoves price_moves_;
+  Time share_at_ = kLongAgo;
+  Time told_all_at_ = kLongAgo;
+  Time summed_at_ = kLongAgo;
+  Time published_at_ = kLongAgo;
+  Time unopposed_at_ = kLongAgo;
+  uint64_t change_version_ = 0;
+  Time changed_at_ = kLongAgo;
+  bool shared_changing_ = false;
+  bool writing_ = false;
+  bool draining_ = false;
+  uint64_t plans_ = 0;
+  uint64_t failed_plans_ = 0;
+};
+
+}  // namespace tariff

@@ -1,7 +1,7 @@
 # Handoffs
 
 A request ran whole on one host. An accelerator that held only a heavy model got no work, and a class that is best at one stage had to run the others too.
-All figures here are **simulated**, without cells, and are one run each. No handoff has yet run on real processes.
+Figures are **simulated**, and are one run each, but for those [on real processes](#real-processes).
 
 | share of the optimum | before | after | worst 3 s | handed off |
 | --- | --- | --- | --- | --- |
@@ -66,9 +66,58 @@ Where rankers do not resume, `steady`, `accelerators` and `products` write the s
 
 After the first two fixes, 5 of those 80 runs broke a promise, all by refusing too much around faults and stalls. Without handoffs, 5 of 40 did, and those include each of the same seeds.
 
+## Pools that must meet
+
+| option | verdict |
+| --- | --- |
+| All pools that hand off to each other form one group, with as many shards as the smallest allows. | On paper. Two rare hosts would put a whole region on one matcher. |
+| All small pools rank the shards alike. | On paper. It needs no plan, but piles them all on the first. |
+| Second hosts spread thinly, one to a shard. | On paper. Four of them in 60 shards would see a fifteenth of their product's requests. |
+| **Pools that must meet rank the shards alike, and each takes as many as its own size allows.** | Built, as `control/companies`. Two small pools went from 0.760 and 0.759 to 0.995 and 0.992. |
+
+Where the baseline is everywhere, the requests have to move instead. A share that adds a third to the load of the second hosts' matchers took 0.831 to 0.896.
+The processors there were idle, so the share now also grows with the worth of the second hosts against theirs. That gives over 0.97. The requests are still picked without regard to their value.
+
+Counting hosts without a baseline in a matcher's capacity and price took the sixfold fleet above from 0.980 to 0.989.
+
+## A tight cap
+
+Three processors and two accelerators under a cap of 0.14 got 0.40 to 0.93 from second to second. **We guessed wrong** that handoffs caused it.
+
+| that fleet, for 30 s | share | worst 3 s |
+| --- | --- | --- |
+| as it was | 0.73 | 0.54 |
+| with accelerators that have the baseline, and no handoffs | 0.61 | 0.42 |
+| with calls that cost nothing by themselves | 0.87 | 0.65 |
+| the processors alone, on the same budget | 0.93 | 0.75 |
+
+Baselines take four fifths of that cap, so chance in their number moves what is left by a quarter each second. Each accelerator also had a twentieth of a lane, and ran a stage of 6 ms in four calls.
+A crew is spread so that a host's failure refuses nothing, which a host without baselines cannot do. So those now form the smallest crew.
+
+| cap | 0.14 | 0.2 | 0.3 | 0.5 |
+| --- | --- | --- | --- | --- |
+| before | 0.734 | 0.890 | 0.942 | 0.973 |
+| **the smallest crew** | 0.803 | 0.913 | 0.963 | 0.973 |
+| and a part's time counts the allowance in hand, which was not kept | 0.803 | 0.916 | 0.953 | 0.968 |
+
+## Real processes
+
+Each run had 12 cores of a virtual machine whose other cores were busy.
+
+| fleet | build | share | worst 3 s | refused without cause | stolen by the hypervisor |
+| --- | --- | --- | --- | --- | --- |
+| accelerators without the first stage | the first with both features | 0.9915 | 0.988 | 0 | |
+| Fennel's three classes | the same | 0.9996 | 0.995 | 0 | |
+| returning users | the same | 0.9919 | 0.986 | 0 | |
+| six products | the same | 0.976 | 0.871 | 2, in one stall of the machine | 0.9% |
+| six products | with a [quicker return](bugs/a-returning-region-idled-for-two-seconds.md) | 0.980 | 0.915 | 4 | 0.6% |
+
+The outside referee judged the first four, and our checker the last. A run between the last two refused only 2 requests, as its region died, and was not scored.
+Two later runs of the six products **refused 9,419 and 5,314** of 640,000, from start to end. The hypervisor stole 7.4% and 3.6%, and scoring itself took 1.5 times as long, so the fleet needed over 9 of its 12 cores.
+The other three fleets refused nothing in that spell.
+
 ## What remains open
 
-- Nothing places two small pools at one matcher, and gateways weigh matchers only by the pools that have the baseline.
 - A host without the baseline has no speed of its own at its matcher, so only its backlog shows that it is slow.
-- Under a cap of 0.14, five hosts get 0.45 to 0.92 from second to second, and leave budget idle. The cause was not found. The same fleet got about 0.7 before.
-- The planner has up to three times the offers, and makes their hulls again in each round. Its time at full size was not measured.
+- The planner has up to three times the offers. `PlanPlatform` measures that at full size, and has not been run with handoffs.
+- Under the cap of 0.14 the worst 3 s still get 0.58, and 7 points are lost to budget that lies idle.

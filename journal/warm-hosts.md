@@ -1,7 +1,7 @@
 # Warm hosts
 
 Returning users met their last host by chance alone: a third of the time with two dozen hosts in a region, and 8% with six times as many. A warm stage was priced like a cold one.
-All figures are shares of the optimum from the simulator, without cells, one run each. **Nothing here has run on real processes.**
+All figures are shares of the optimum from the simulator, without cells, one run each. [Real processes](handoffs.md#real-processes) agree with it.
 
 Two fleets were used. A has 48 hosts in two regions, 80% returning users and a warm cost of 0.33. B is `scenarios/platform/warm.toml`, cut to 30 s.
 
@@ -9,7 +9,7 @@ Two fleets were used. A has 48 hosts in two regions, 80% returning users and a w
 
 | choice | instead of | why |
 | --- | --- | --- |
-| The matcher records where each key ran. | hashing keys to hosts, as [designed](products.md#room-for-handoffs-and-affinity) | A cold start can then go to the least busy host, a busy key can have several hosts, and no key moves when a host comes. On A it gets 0.991. `reference`, which hashes and sees every cache, gets 0.984, and `simple-hashed` 0.970. The price is memory, and that a matcher's death forgets its keys. |
+| The matcher records where each key ran. | hashing keys to hosts, as [designed](products.md#room-for-handoffs-and-affinity) | A cold start can then go to the least busy host, a busy key can have several hosts, and no key moves when a host comes. On A it gets 0.991. `reference`, which hashes and sees every cache, gets 0.984, and `simple-hashed` 0.970. The price is memory. |
 | The ranker says afterwards that a stage was warm. | asking it before | Over gRPC that would be a round trip, and the matcher must choose before any host is asked. Hit rates by age take the place of a stated lifetime. |
 | A cold start adds *later worth* to a depth. | a discount on its cost, as in `reference` | A host's cost is also its time and its meter, so it must stay true. Worth passes through the knapsack and the price loop unchanged. A user who is warm elsewhere earns little by it, and needs no rule of its own. |
 | Gateways use weighted rendezvous hashing over pools and matchers. | the hash as a point on cumulative weights | There one matcher's death shifts every boundary. Only the slow part of the lean counts, so that gateways agree. |
@@ -39,7 +39,7 @@ On A, 40 hosts now deliver the worth that took 48, with one seed. None of the ru
 
 ## Each part's own gain
 
-These were measured on the first build, "Keep users on the hosts where they are warm", by leaving one part out.
+These were measured on the first build, by leaving one part out.
 
 | left out | A | B with uneven traffic | B with one class in each region, two seeds | the same at half the budget |
 | --- | --- | --- | --- | --- |
@@ -77,11 +77,36 @@ Without a cache, 12 s of `steady` and 16 s of eight products give the same `gran
 | and the matcher's | 85.4 | 86.8 | 84.6 | 253 |
 | the host's handling of finished calls | 344 | 346 | 349 | 406 |
 
+## With handoffs
+
+The scorers that cache are mostly the tails. So a host's quote values a visit by the best part that it could do of each request: a whole depth, or a tail less the cheapest head's charge.
+First and second hosts use the same quotes, and each is credited only with its own stages. Six products got 0.937 with handoffs alone, 0.773 with affinity alone, and 0.978 with both.
+The first code had left the first request's worth out of a visit, against its own formula. With it, and the rest of that rewrite, A went from 0.991 to 0.992.
+
+## A host that is full of busy keys
+
+With `zipf = 1.1`, the busiest user's three hosts were at most 1.07 times as dear as the mean. Two others, which held several fairly busy users, stayed at 1.14 and 1.23, since no single request could pay for a cold start elsewhere.
+A visit on a warm host is now valued at that host's lasting price.
+
+| what counts of a host's excess | the dearest host | share, seconds 2 to 6 | returns to the last host, in an even fleet |
+| --- | --- | --- | --- |
+| none | 1.23 | 0.964 | 0.74 |
+| all above the pool's price | 1.06 | 0.970 | 0.63 |
+| all above the pool's mean | 1.08 | 0.970 | 0.71 |
+| **that, less 0.08** | 1.08 | 0.969 | 0.74 |
+
+Without the margin, chance moves users who have no reason to. `reference` gets 0.875 there, over 16 s. A fixed chance of return of 0.8, in place of the measured one, gets 0.92.
+
+## When a matcher dies
+
+Keys are hashed to shards, whose hosts change matchers together, and a host tells its new matcher its last 2,048 keys. The matcher files 32 for each request, newest first.
+On 20 hosts, 0.70 of the users returned to their last host before their matcher died. In the half second from 0.2 s after it, only 0.40 did, although the keys had been passed on: the new matcher had yet to measure a saving.
+It now takes a gateway's routing by key as evidence of one. Of the requests that were warm somewhere, 0.93 then find such a host, before and after. On 80 hosts it is 0.93 and 0.91.
+
+Hashing keys to single hosts would also make a host's death move only its own users, but costs the 0.007 of the first table. Instead a shard's weight falls slowly. That rule's own gain was not measured.
+
 ## What remains open
 
-- With affinity a match takes three times the instructions. Every warm host of a key is quoted in full, and the least busy of those that are equally warm would do. Such matches also ignore shared writes.
-- A matcher that inherits hosts does not know what they hold. Hashing cold starts would mend that, at the cost of balance.
-- A host's death lowers its matcher's weight, which moves some other keys too.
+- With affinity a match took three times the instructions, before quotes covered tails. Every warm host of a key is quoted, and the least busy of those that are equally warm would do.
 - A product has one curve of hit rates, so scorers or classes with different lifetimes are blended.
 - A saving is first seen through chance hits, which are rarer in a larger region. The largest tried had 144 hosts.
-- The second host of a handoff should be quoted, and recorded, like the first.

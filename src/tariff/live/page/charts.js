@@ -1,6 +1,6 @@
 // The page's three kinds of picture. Each is drawn for a width in pixels.
 
-import { atLeast, colour, figure, html, ifKnown, percent, sum, svg, whole } from "./dom.js";
+import { atLeast, colour, figure, html, ifKnown, meter, percent, row, sum, svg, whole } from "./dom.js";
 
 /** Seconds that a line chart spans. */
 export const SPAN = 120;
@@ -118,12 +118,25 @@ export function flowChart(width, regions) {
   return picture;
 }
 
+/**
+ * A row for each depth in use, for when columns leave no room for names.
+ * @param {import("./status").Status["depths"]} depths @param {number} all @param {number} most
+ */
+function depthRows(depths, all, most) {
+  const used = depths.filter(({ answers = 0 }) => percent(answers, all) >= 0.5);
+  const rows = used.map(({ name, answers = 0 }) =>
+    row("", name, meter(percent(answers, most), "c0"), percent(answers, all).toFixed(0)),
+  );
+  return html("table", "", ...rows);
+}
+
 /** @param {number} width @param {import("./status").Status["depths"]} depths */
 export function depthChart(width, depths) {
   const [left, head, height] = [24, 16, 132];
   const all = sum(depths.map(({ answers = 0 }) => answers));
   const most = Math.max(...depths.map(({ answers = 0 }) => answers)) || 1;
   const pitch = Math.min(90, (width - left) / depths.length);
+  if (pitch < 20 || width < 500) return depthRows(depths, all, most);
   const picture = svg("svg", { height: height + 84, role: "img" });
   picture.append(svg("line", { x1: left, x2: width, y1: height, y2: height, class: "grid" }));
   depths.forEach((depth, index) => {
@@ -135,7 +148,7 @@ export function depthChart(width, depths) {
     const shape = { x: middle - pitch * 0.36, y: height - tall, width: pitch * 0.72, height: tall, rx: 2 };
     const title = svg("title", {}, `${depth.name}: ${ifKnown(depth.answers, whole)} a second`);
     picture.append(svg("rect", { ...shape, class: "solid c0" }, title));
-    if (pitch >= 16 || share >= 5) picture.append(name);
+    picture.append(name);
     if (share >= 0.5) picture.append(label(middle, height - tall - 4, "middle", share.toFixed(0)));
   });
   return picture;

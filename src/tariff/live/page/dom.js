@@ -21,14 +21,50 @@ export function svg(tag, attributes, ...children) {
 /** @param {string} kind @param {Child[]} cells */
 export const row = (kind, ...cells) => html("tr", kind, ...cells.map((cell) => html("td", "", cell)));
 
+/** @param {number} full in percent @param {string} tint */
+export function meter(full, tint) {
+  const bar = html("div", "");
+  bar.style.width = `${Math.min(100, full)}%`;
+  return html("div", `meter ${tint}`, bar);
+}
+
 /** @param {string} id */
 export function byId(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
 }
 
+/**
+ * Changes only what differs, since a node that is replaced loses its selection and its focus. The text at
+ * either end of a selection stays as it is, so that a figure can be copied.
+ * @param {Element} old @param {Element} fresh
+ */
+function patch(old, fresh) {
+  const selection = getSelection();
+  const held = selection && !selection.isCollapsed ? [selection.anchorNode, selection.focusNode] : [];
+  const wanted = Array.from(fresh.childNodes);
+  Array.from(old.childNodes).slice(wanted.length).forEach((node) => node.remove());
+  wanted.forEach((node, at) => {
+    const present = old.childNodes[at];
+    if (!present) return old.append(node);
+    if (present.nodeName !== node.nodeName) return present.replaceWith(node);
+    if (present.isEqualNode(node)) return;
+    if (present instanceof Element && node instanceof Element) {
+      for (const name of present.getAttributeNames()) present.removeAttribute(name);
+      for (const { name, value } of Array.from(node.attributes)) {
+        // The page's security policy forbids that attribute.
+        if (name === "style" && present instanceof HTMLElement) present.style.cssText = value;
+        else present.setAttribute(name, value);
+      }
+      patch(present, node);
+    } else if (!held.includes(present)) {
+      present.nodeValue = node.nodeValue;
+    }
+  });
+}
+
 /** @param {string} id @param {Child[]} children */
 export function fill(id, ...children) {
-  byId(id).replaceChildren(...children);
+  patch(byId(id), html("div", "", ...children));
 }
 
 /**

@@ -1,7 +1,7 @@
 // Polls the coordinator once a second, and draws what it says.
 
 import { GAP, SPAN, depthChart, flowChart, lineChart } from "./charts.js";
-import { atLeast, byId, colour, figure, fill, html, ifKnown, lanes, percent, row, sum, whole } from "./dom.js";
+import { atLeast, byId, colour, figure, fill, html, ifKnown, lanes, meter, percent, row, sum, whole } from "./dom.js";
 import { chosenDepths, drawProducts } from "./products.js";
 
 /** @typedef {import("./status").Status} Status */
@@ -71,7 +71,7 @@ function listed(title, names) {
 }
 
 /** @param {Status} status */
-function drawNotices(status) {
+function notices(status) {
   const floors = status.price_floors.map((it) => `${it.region || "*"}/${it.hardware || "*"} at ${it.price}`);
   const stranded = status.regions.filter((it) => it.stranded > 0).map((it) => `${lanes(it.stranded)} in ${it.name}`);
   const unknown = status.regions.filter((it) => it.unknown_hosts > 0);
@@ -81,6 +81,7 @@ function drawNotices(status) {
     listed("Hosts whose spend is unknown", unknown.map((it) => `${whole(it.unknown_hosts)} in ${it.name}`)) +
     listed("Lanes stranded with silent hosts", stranded) +
     listed(status.shadow ? "Shadow mode serves" : "Pinned to", status.pinned_depth ? [status.pinned_depth] : []) +
+    listed("Slow hosts", status.slow_hosts.map((it) => it.name)) +
     listed("Drained", status.drained) +
     listed("Disabled", status.disabled) +
     listed("Price floors", floors);
@@ -89,9 +90,12 @@ function drawNotices(status) {
     status.store_behind ? `The store has lost versions, and ${status.store_awaits}.` : "",
     status.hears_too_few ? "This coordinator hears too few others for any plan or change." : "",
   ];
-  fill("notices", ...obstacles.filter(Boolean).map((text) => html("li", "bad", text)));
-  if (warnings) byId("notices").append(html("li", "warn", warnings));
+  const items = obstacles.filter(Boolean).map((text) => html("li", "bad", text));
+  return warnings ? [...items, html("li", "warn", warnings)] : items;
 }
+
+/** @param {Status} status */
+const drawNotices = (status) => fill("notices", ...notices(status));
 
 /**
  * The latest spend, against the loosest budget that it may have been made under.
@@ -150,11 +154,9 @@ function drawCharts(status, history) {
 function poolCells(pool, limit, planPrice, tint) {
   const partial = pool.unknown_hosts > 0;
   const live = atLeast(pool.live_hosts, partial);
-  const bar = html("div", "");
-  bar.style.width = `${Math.min(100, percent(pool.spend || 0, limit || 0))}%`;
   return [
     html("span", pool.live_hosts < pool.hosts ? "warn" : "", `${live} / ${whole(pool.hosts)}`),
-    html("div", `meter ${tint}`, bar),
+    meter(percent(pool.spend || 0, limit || 0), tint),
     `${lanesAtLeast(pool.spend, partial)} / ${lanesAtLeast(limit, partial && "allowance" in pool)}`,
     figure(planPrice),
     ifKnown(pool.cell_price, figure),
@@ -238,8 +240,7 @@ function drawLearning({ learning }) {
 }
 
 /** @param {import("./status").Laggard} laggard */
-function trouble({ silent, ahead, removed, version }) {
-  if (removed) return "has not confirmed its removal";
+function trouble({ silent, ahead, version }) {
   return silent ? "is silent" : `is at version ${version}${ahead ? " that the store has lost" : ""}`;
 }
 
@@ -255,33 +256,46 @@ function drawLaggards(status) {
 async function get(path) {
   const patience = new AbortController();
   setTimeout(() => patience.abort(), 3000);
-  const response = await fetch(path, { signal: patience.signal });
-  if (!response.ok) throw new Error(response.statusText);
-  return response.json();
+  /** @param {string} words */
+  const fail = (words) => Promise.reject(patience.signal.aborted ? "it does not answer" : words);
+  const response = await fetch(path, { signal: patience.signal }).catch(() => fail("it cannot be reached"));
+  if (!response.ok) return fail(`its address answers with error ${response.status}`);
+  return response.json().catch(() => fail("its answer cannot be read"));
 }
 
 /** @type {(history: Status[]) => Status | undefined} */
 const newest = (history) => history[history.length - 1];
 
 /**
- * After a gap, such as in a hidden tab, only the coordinator has the seconds between.
- * @param {Status[]} history @param {Status} status
+ * After a gap, such as in a hidden tab, only the coordinator has the seconds between. After its restart, only
+ * the page has those before, and its clock may be another.
+ * @param {Status[]} history @param {Status} status @param {number} elapsed seconds since the last sample
  * @returns {Promise<Status[]>}
  */
-async function extend(history, status) {
+async function extend(history, status, elapsed) {
   const step = status.sampled_s - (newest(history)?.sampled_s ?? NaN);
-  /** @type {Status[]} */
-  const earlier = step >= 0 && step <= GAP ? history : await get("history.json");
+  let earlier = history;
+  if (!(step >= 0 && step <= GAP)) {
+    /** @type {Status[]} */
+    const its = await get("history.json");
+    const own = history.map((it) => ({ ...it, sampled_s: it.sampled_s + step - elapsed }));
+    earlier = [...own.filter((it) => it.sampled_s < (its[0] ?? status).sampled_s), ...its];
+  }
   return [...earlier.filter((it) => it.sampled_s < status.sampled_s && status.sampled_s - it.sampled_s < SPAN), status];
 }
 
-/** @param {unknown} error @param {Status | undefined} last @param {number} age of `last`, in seconds */
+/**
+ * @param {unknown} error words for the reader, or else a fault of the page
+ * @param {Status | undefined} last @param {number} age of `last`, in seconds
+ */
 function drawStale(error, last, age) {
   const figures = last ? ` These figures are ${whole(age)} s old.` : "";
-  last ? drawNotices(last) : fill("notices");
-  byId("notices").prepend(
-    html("li", "bad", `No news from this coordinator (${error}).${figures} Any other serves the same page.`),
-  );
+  const worded = typeof error === "string";
+  if (!worded) console.error(error);
+  const text = worded
+    ? `No news from this coordinator: ${error}.${figures} Any other serves the same page.`
+    : `This page cannot show what the coordinator says. Reload it.${figures}`;
+  fill("notices", html("li", "bad", text), ...(last && worded ? notices(last) : []));
   drawPill("health", "Unknown", "bad");
   drawPill("version", last ? `No news for ${whole(age)} s` : "", "bad");
   document.body.className = "stale";
@@ -296,12 +310,12 @@ async function poll(history, heard) {
   try {
     /** @type {Status} */
     const status = await get("status.json");
-    if (!Number(status.version)) throw new Error("it knows no version yet");
+    if (!Number(status.version)) throw "it knows no version yet";
     if (status.sampled_s !== newest(history)?.sampled_s) {
-      history = await extend(history, status);
+      history = await extend(history, status, (asked - heard) / 1000);
       heard = asked;
     } else if (asked - heard > 1000 * GAP) {
-      throw new Error("it has stopped sampling");
+      throw "it has stopped sampling";
     }
     const parts = [drawNotices, drawTraffic, drawTiles, drawRegions, drawVersions, drawLearning, drawLaggards];
     for (const draw of [drawHealth, drawProducts, ...parts]) draw(status);

@@ -64,7 +64,7 @@ export interface Laggard {
   name: string;
   silent: boolean;
   ahead: boolean;
-  removed: boolean;
+ 
   version: string;
 }
 
@@ -112,5 +112,6 @@ export interface Status {
   learning?: Learning;
   drained: string[];
   disabled: string[];
+  slow_hosts: { name: string }[];
   price_floors: { region: string; hardware: string; price: number }[];
 }

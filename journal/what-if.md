@@ -37,3 +37,10 @@ from the reported qualities.
 We wrote a small log again in 66 ways that people save files. Separators, titles, quoting and line ends were all read
 right. The silent errors were in the origins: an accent or stray markup made a new region, with its own host and a
 different answer. An origin must now be a plain name, and the report lists the regions that it made.
+
+## From an operator's own fleet
+
+The simulator's world is Fennel's four scorers, so a study of any other fleet advised buying Fennel's hardware. Teaching the simulator to play any policy would need a ranker for
+each, and a log holds only a sample, with one quality a request. A decision log instead becomes the linear program that the checker already solves for the optimum.
+That has products, placement and handoffs for free, and its prices say what a host is worth. It has no queues or calls, so it overstates a little, most at short deadlines.
+We chose it on paper. `test_whatif.py` compares its forecast with one real fleet (558 a second, against 567 traded, in one run), and with cases worked out by hand.

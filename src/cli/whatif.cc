@@ -1,12 +1,16 @@
 #include <CLI/CLI.hpp>
 #include <cmath>
+#include <fstream>
 #include <iostream>
 
 #include "absl/strings/match.h"
+#include "absl/strings/strip.h"
 #include "cli/commands.h"
 #include "lab/sim/parallel.h"
+#include "lab/whatif/forecast.h"
 #include "lab/whatif/report.h"
 #include "tariff/disk/files.h"
+#include "tariff/policy/file/policy_file.h"
 
 namespace tariff::cli {
 namespace {
@@ -50,7 +54,28 @@ absl::StatusOr<whatif::Subject> ReadSubject(const Flags& flags) {
   return whatif::FromLog(*std::move(log), std::move(scenario), FromSeconds(flags.duration));
 }
 
+bool IsDecisionLog(const std::string& file) {
+  std::string line;
+  std::getline(std::ifstream(file) >> std::ws, line);
+  return absl::StartsWith(absl::StripPrefix(line, "\xEF\xBB\xBF"), "{");
+}
+
+absl::Status RunOnDecisions(const Flags& flags) {
+  if (flags.fleet.empty())
+    return absl::InvalidArgumentError("a decision log needs --fleet, with what `tariff policy show` prints");
+  const absl::StatusOr<wire::Policy> policy = LoadPolicyFile(flags.fleet);
+  const absl::StatusOr<std::string> text = policy.ok() ? ReadFile(flags.input) : policy.status();
+  if (!text.ok()) return text.status();
+  const absl::StatusOr<whatif::Decisions> decisions = whatif::ParseDecisions(*text, flags.input, *policy);
+  if (!decisions.ok()) return decisions.status();
+  const absl::StatusOr<whatif::Forecast> forecast = MakeForecast(*decisions, flags.questions);
+  if (forecast.ok()) std::cout << (flags.json ? ToJson(*forecast) : ToText(*forecast));
+  return forecast.status();
+}
+
 absl::Status Run(const Flags& flags) {
+  if (std::filesystem::is_regular_file(flags.input) && IsDecisionLog(flags.input))
+    return RunOnDecisions(flags);
   // CLI11's ranges let NaN through.
   if (std::isnan(flags.duration)) return absl::InvalidArgumentError("--duration takes a number");
   for (const std::string& input : {flags.input, flags.fleet}) {
@@ -83,10 +108,13 @@ void AddWhatIf(CLI::App& app) {
   const auto ask = [&](const char* name, std::vector<std::string>& questions, const char* help) {
     command.add_option(name, questions, help)->delimiter(',')->allow_extra_args(false);
   };
-  command.add_option("input", flags->input, "A scenario (.toml), or a CSV log of requests")
+  command
+      .add_option("input", flags->input,
+                  "Your matchers' decision log, a scenario (.toml), or a CSV log of requests")
       ->required()
       ->check(CLI::ExistingFile);
-  command.add_option("--fleet", flags->fleet, "For a log: a scenario whose fleet serves it");
+  command.add_option("--fleet", flags->fleet,
+                     "For a decision log, your policy; for a CSV log, a scenario that serves it");
   ask("--bigger-model", flags->questions.bigger_models,
       "SCORER:COST[:GAIN], factors on its time and on what it adds");
   ask("--hosts", flags->questions.hosts, "[CLASS:]FACTOR on the number of hosts");

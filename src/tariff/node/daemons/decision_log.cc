@@ -102,6 +102,15 @@ void DecisionLog::Write(const Decision& decision) {
   if (answer.has_quality()) line["quality"] = answer.quality();
   if (answer.measured().has_baseline_quality())
     line["baseline_quality"] = answer.measured().baseline_quality();
+  for (int scorer = 0;
+       scorer < std::min(answer.measured().item_cost_us_size(), decision.catalog.scorer_count()); ++scorer) {
+    if (const float cost = answer.measured().item_cost_us(scorer); cost > 0)
+      line["item_cost_us"][decision.catalog.scorers()[scorer].name] = cost;
+  }
+  if (answer.first_stages() > 0) {
+    line["first_host"] = answer.first_host();
+    line["first_stages"] = answer.first_stages();
+  }
   AddReasons(decision, line);
   if (!answer.shadow_depth().empty()) line["shadow_depth"] = answer.shadow_depth();
   for (int depth = 0; depth < std::min(decision.work.gain_size(), decision.catalog.depth_count()); ++depth) {

@@ -1,0 +1,85 @@
+"""`tariff whatif` on an operator's own policy and decision log."""
+
+import json
+import subprocess
+
+import pytest
+
+from harness import TARIFF
+from operating import await_answers, edited_policy
+
+POLICY = """format = 1
+sample_share = 0.1
+host_budget = 1
+classes = { cpu = {}, gpu.speed.heavy = 10 }
+regions.paris.hosts = { cpu = 2, gpu = 1 }
+[products.ads]
+scorers = { light.item_cost_us = 10, heavy.item_cost_us = 100 }
+depths.quick.stages = [{ light = 100 }]
+depths.deep.stages = [{ light = 100 }, { heavy = 100 }]
+"""
+
+
+def decisions(**changes):
+    """1,000 requests a second. `heavy` costs twice what the policy says, and gains half its estimate."""
+    line = {"product": "ads", "value": 2, "depth": "deep", "host": "paris/gpu/a", "first_host": "paris/cpu/b",
+            "first_stages": 1, "estimated_gain": {"quick": 0, "deep": 1}, "item_cost_us": {"heavy": 200},
+            "quality": 1.5, "baseline_quality": 1}
+    return "".join(json.dumps(line | changes | {"unix_ms": 10 * at}) + "\n" for at in range(2000))
+
+
+def whatif(folder, log, *flags, policy=POLICY):
+    (folder / "log").write_bytes(log.encode())
+    (folder / "own.toml").write_text(policy)
+    command = [TARIFF, "whatif", "log", "--fleet", "own.toml", *flags]
+    return subprocess.run(command, cwd=folder, capture_output=True, text=True)
+
+
+def test_the_logs_own_quality_cost_and_placement_decide(tmp_path):
+    flags = ["--json", "--bigger-model", "ads/heavy:2:1.5", "--hosts", "gpu:1.5,cpu:0.25", "--lose", "paris"]
+    result = json.loads(whatif(tmp_path, decisions(), *flags).stdout)
+    assert [case["worth"] for case in result["cases"]] == pytest.approx([500, 375, 750, 500, 0], rel=0.02)
+    assert [case["refused_share"] for case in result["cases"]] == pytest.approx([0, 0, 0, 0.5, 1], abs=0.01)
+    assert [(it["class"], round(it["worth"], -2)) for it in result["purchases"]] == [("gpu", 500), ("cpu", 0)]
+    as_saved = "\ufeff" + decisions().replace("\n", "\r\n") + '\r\n{"product": "a'
+    assert json.loads(whatif(tmp_path, as_saved, *flags).stdout) == result
+
+
+def test_under_a_cap_no_host_is_worth_buying(tmp_path):
+    policy = "fleet_budget_lanes = 1.5\n" + POLICY
+    result = json.loads(whatif(tmp_path, decisions(), "--json", policy=policy).stdout)
+    assert [case["worth"] for case in result["cases"]] == pytest.approx([250] * 3, rel=0.02)
+    assert all(it["worth"] < 5 for it in result["purchases"])
+
+
+@pytest.mark.parametrize("log, flags, cause", [
+    (decisions(value="dear"), [], "log:1: not a line"),
+    (decisions(product="feed"), [], "2000 lines name a product"),
+    (decisions(), ["--hosts", "gen3:2"], "[CLASS:]FACTOR"),
+    (decisions(), ["--bigger-model", "heavy:nan"], "SCORER:COST"),
+    (decisions(), ["--host-cost", "cpu:1"], "lacks the class gpu"),
+], ids=lambda value: "" if len(value) > 99 else None)
+def test_bad_input_is_named(tmp_path, log, flags, cause):
+    result = whatif(tmp_path, log, *flags)
+    assert result.returncode == 2 and cause in result.stderr
+
+
+def test_a_running_fleets_log_gives_about_the_worth_that_it_traded(make_fleet):
+    fleet = make_fleet("seed = 1\nduration_s = 3600\ndeadline_ms = 1000\n"
+                       "regions.east = { hosts = { gen2 = 2, gen3 = 1 }, rate = 100 }")
+    fleet.tariff("policy", "apply", "--wait",
+                 edited_policy(fleet, lambda text: text.replace("sample_share = ", "sample_share = 1 # ")))
+    for matcher in fleet.find("matcher"):
+        matcher.stop()
+        matcher.command += ["--decisions", str(fleet.folder / f"{matcher.name}.jsonl")]
+        fleet.start(matcher)
+    with fleet.load():
+        await_answers(fleet.find("host"), 800)
+    log = "".join(file.read_text() for file in fleet.folder.glob("*.jsonl"))
+    lines = [line for line in map(json.loads, log.splitlines()) if "refused" not in line]
+    assert all(line["item_cost_us"]["light"] > 0 for line in lines)
+    traded = 100 * sum(line["value"] * line["estimated_gain"][line["depth"]] for line in lines) / len(lines)
+    result = whatif(fleet.folder, log, "--json", policy=fleet.tariff("policy", "show").stdout)
+    fewer, today, more = (json.loads(result.stdout)["cases"][at]["worth"] for at in (1, 0, 2))
+    print(today, traded)
+    assert fewer < today < more and today == pytest.approx(traded, rel=0.25)

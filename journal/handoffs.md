@@ -112,7 +112,7 @@ Each run had 12 cores of a virtual machine whose other cores were busy.
 | six products | the same | 0.976 | 0.871 | 2, in one stall of the machine | 0.9% |
 | six products | with a [quicker return](bugs/a-returning-region-idled-for-two-seconds.md) | 0.980 | 0.915 | 4 | 0.6% |
 
-The outside referee judged the first four, and our checker the last. A run between the last two refused only 2 requests, as its region died, and was not scored.
+The outside referee judged them all. A run between the last two refused only 2 requests, as its region died, and was not scored.
 Two later runs of the six products **refused 9,419 and 5,314** of 640,000, from start to end. The hypervisor stole 7.4% and 3.6%, and scoring itself took 1.5 times as long, so the fleet needed over 9 of its 12 cores.
 The other three fleets refused nothing in that spell.
 

@@ -15,6 +15,21 @@ What closes most of them is rules 10 to 12 of [budget/](../src/tariff/budget/REA
 | The same | A matcher dies 2 s after three of its ten hosts. | 201 | 0 |
 | Withholding, in place of lower leases | A region misses a cut, and then dies with the planner. | 66 | 0 |
 
+On real processes, on two cores of a busy machine, the first row refused 448 and stopped for 1.5 s, and the second refused 130. In one simulated run each, `dark_restarts` has 0.924 of the optimum,
+`deep_cut` 0.993 and `routers_lost` 0.991, and `capped_churn` a goodput of 0.999. Those are within 0.002 of what they were.
+
+**Random faults gain nothing that we could measure.** These are the seeds of `scenarios/fleets` between 520001 and 520325 that there was time for, and others with `--churn`. The builds also differ by unrelated changes.
+
+| | before | after | after, with churn |
+| --- | --- | --- | --- |
+| seeds | 53 | 53 | 39 |
+| that fail the checker | 18 | 20 | 8 |
+| refused without cause | 34,241 | 36,782 | 18,312 |
+| share of the optimum, mean | 0.783 | 0.788 | 0.774 |
+
+None overspent or reverted a version. The large outages that we read restart every coordinator, which loses the rolls, or make a first cut while no host is heard. That cut divides the cap evenly among all matchers,
+most of which have no hosts. Seed 520079 has such a cut, and went from 16 refusals to 9,295. Its refusals begin before the cut, and are not traced.
+
 ## A matcher dies with the planner
 
 The new planner lacked two facts: which hosts the matcher had, and how large its lease was.

@@ -62,9 +62,7 @@ TEST(SilentCell, ThatStartsAfterARestoreGetsAllowanceThoughAnotherIsDead) {
   for (const NodeId node : trial.cell(1).matchers) trial.engine().Start(node);
   for (const NodeId node : trial.cell(1).hosts) trial.engine().Start(node);
   trial.run().Finish();
-  // A known bug.
-  EXPECT_LT(trial.Unanswered(25s), 25);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(25s), 0), "Unanswered");
+  EXPECT_EQ(trial.Unanswered(25s), 0);
   EXPECT_LE(trial.MostLanes(2s, 28s), 1.05 * 3.6);
 }
 

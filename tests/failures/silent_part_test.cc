@@ -121,13 +121,7 @@ TEST_P(SilentAtARestore, ALaterCutOfAnUndividedBudgetIsMadeUpFor) {
   trial.Until(16s);
   trial.Edit(CapAt(5));
   trial.Finish();
-  if (GetParam() == Forget::kMatchers || GetParam() == Forget::kBoth) {
-    // A known bug.
-    EXPECT_LT(trial.Unanswered(15s), 250);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(15s), 0), "Unanswered");
-  } else {
-    EXPECT_EQ(trial.Unanswered(15s), 0);
-  }
+  EXPECT_EQ(trial.Unanswered(15s), 0);
   EXPECT_LE(trial.MostLanes(21s, 26s), 1.05 * 5);
 }
 

@@ -1,6 +1,7 @@
 """Named power caps, as docs/operating.md describes them."""
 
 import json
+import re
 import time
 from datetime import datetime, timedelta, timezone
 
@@ -52,6 +53,23 @@ def test_a_file_holds_caps_and_cannot_loosen_one_unasked(fleet):
     fleet.tariff("cap", "set", "storm", 0.5)
     stale = fleet.tariff("policy", "apply", file, check=False)
     assert stale.returncode == 3 and "the cap storm" in stale.stderr
+
+
+def test_a_cap_does_not_grow_with_the_hosts_lanes(fleet):
+    fleet.tariff("cap", "set", "heatwave", 0.5, "--region", "east")
+    more = edited_policy(fleet, lambda text: re.sub(r"(?m)^lanes = 1$", "lanes = 2", text))
+    assert "the cap heatwave at 2 lanes" in fleet.tariff("policy", "apply", more).stdout
+    assert ask(fleet, "cap", "list")["power_caps"][0]["lanes"] == 2
+
+
+def test_a_rollback_passes_over_the_start_and_the_end_of_a_cap(fleet):
+    start = datetime.now(timezone.utc).replace(microsecond=0) + timedelta(seconds=8)
+    fleet.tariff("cap", "set", "grid", 0.5, "--from", start.isoformat(), "--for", "1s")
+    fleet.tariff("price", "set", 0.25)
+    await_status(fleet, lambda _: not ask(fleet, "cap", "list")["power_caps"], "the cap's end")
+    fleet.tariff("policy", "rollback")
+    policy = fleet.tariff("policy", "show").stdout
+    assert "[price_floors]" not in policy and "[caps.grid]" not in policy
 
 
 @pytest.mark.parametrize("words, cause", [

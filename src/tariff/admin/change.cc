@@ -195,10 +195,11 @@ absl::Status CheckRequest(const wire::State& current, const Request& request) {
 }
 
 // A file states every budget, if only by default, so an old one would lift a cut that its author never saw.
-absl::Status CheckBudgets(const Request& request, const wire::State& current, const Policy& next) {
+absl::Status CheckBudgets(const Request& request, const wire::State& current) {
   if (!request.has_apply() || request.apply().exact() || request.has_if_version()) return absl::OkStatus();
   std::optional<std::string> raise = FindRaise(current.policy(), request.apply().policy());
-  if (const auto cap = ChangedPowerCap(current.policy(), next)) raise = "change the cap " + *cap;
+  if (const auto cap = ChangedPowerCap(request.unix_ms(), current.policy(), request.apply().policy()))
+    raise = "change the cap " + *cap;
   if (!raise) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat(
       "this would ", *raise, ", which may undo a cut made on purpose; to go ahead, add --if-version ",
@@ -264,7 +265,7 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   if (absl::Status held = ListFreedFloors(request, current.state(), *result); !held.ok()) return held;
   if (absl::Status spared = CheckSparesRollouts(request, current.policy(), *proposal.policy); !spared.ok())
     return spared;
-  if (absl::Status safe = CheckBudgets(request, current.state(), *proposal.policy); !safe.ok()) return safe;
+  if (absl::Status safe = CheckBudgets(request, current.state()); !safe.ok()) return safe;
 
   const uint64_t version = Number(current.version()) + 1;
   // A job that applies one file every hour must not push the real changes out of the history. But a reason

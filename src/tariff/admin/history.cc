@@ -57,6 +57,14 @@ bool FollowsDirectly(const Entry& earlier, const Entry& later, const wire::Chang
          Diff(earlier.policy(), later.policy()).empty();
 }
 
+// A cap began or ended by the clock, which no rollback can undo.
+bool IsTimed(const wire::Change& change, const std::vector<wire::Difference>& differences) {
+  return change.author() == kPlannerAuthor &&
+         std::ranges::all_of(differences, [](const wire::Difference& difference) {
+           return difference.path().starts_with("caps.");
+         });
+}
+
 }  // namespace
 
 absl::StatusOr<Entry> FindPolicyAt(const HistoryReader& read, Version version) {
@@ -75,6 +83,8 @@ absl::StatusOr<Entry> FindPolicyBefore(const HistoryReader& read, const wire::St
   Entry undone;
   *undone.mutable_change() = current.change();
   *undone.mutable_policy() = current.policy();
+  // The planner's clock has passed this Unix time.
+  int64_t ended = 0;
   // A command given twice, a file that a job applies every hour, or a restore must not hide the change
   // before.
   while (undone.change().version() > 1) {
@@ -85,7 +95,16 @@ absl::StatusOr<Entry> FindPolicyBefore(const HistoryReader& read, const wire::St
                                               Named(undone.change()),
                                               "; give a version from `tariff policy history`"));
     }
-    if (!Diff(earlier->policy(), undone.policy()).empty()) return earlier;
+    const std::vector<wire::Difference> differences = Diff(earlier->policy(), undone.policy());
+    auto& caps = *earlier->mutable_policy()->mutable_power_caps();
+    if (!differences.empty() && !IsTimed(undone.change(), differences)) {
+      const auto is_over = [&](const wire::Policy::PowerCap& cap) {
+        return cap.end() != 0 && cap.end() <= ended;
+      };
+      caps.erase(std::remove_if(caps.begin(), caps.end(), is_over), caps.end());
+      return earlier;
+    }
+    if (!differences.empty()) ended = std::max(ended, undone.change().unix_ms() / 1000);
     undone = *std::move(earlier);
   }
   return absl::NotFoundError("the first policy has no change to undo");

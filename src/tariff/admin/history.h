@@ -11,6 +11,9 @@
 // missing. These fail with NotFound sooner than take one policy for another.
 namespace tariff {
 
+// The author of the changes that no operator made. No certificate can have this name.
+inline constexpr char kPlannerAuthor[] = "(planner)";
+
 using HistoryReader = std::function<absl::StatusOr<wire::ChangeHistory>(const wire::AdminRequest::History&)>;
 
 // The policy that `version` held, with the change that made it.

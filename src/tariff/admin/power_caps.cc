@@ -18,6 +18,15 @@ bool Begins(int64_t unix_ms, const Policy::PowerCap& cap) {
   return cap.start() != 0 && cap.start() - kLeadSeconds <= unix_ms / 1000;
 }
 
+double Own(const Policy& policy, const Policy::PowerCap& cap, const LaneTotals& totals) {
+  const std::optional<int> region = PlaceOf(policy.regions(), cap.region());
+  return region ? totals.regions[*region] : totals.fleet;
+}
+
+double LanesOf(const Policy& policy, const Policy::PowerCap& cap) {
+  return cap.has_lanes() ? cap.lanes() : cap.share() * Own(policy, cap, AllLanes(policy));
+}
+
 }  // namespace
 
 absl::Status EditPowerCaps(const wire::ChangeRequest& request, Policy& policy) {
@@ -44,6 +53,15 @@ void KeepPowerCaps(const Policy& old, Policy& policy, google::protobuf::Repeated
     *policy.add_power_caps() = cap;
     kept.Add("the cap " + cap.name());
   }
+  for (Policy::PowerCap& cap : *policy.mutable_power_caps()) {
+    const Policy::PowerCap* was = Named(old.power_caps(), cap.name());
+    if (was == nullptr || !cap.has_share() || cap.share() != was->share() || cap.region() != was->region())
+      continue;
+    const double lanes = LanesOf(old, *was);
+    if (cap.share() >= old.host_budget() || lanes == 0 || LanesOf(policy, cap) <= lanes) continue;
+    cap.set_lanes(lanes);
+    kept.Add(absl::StrCat("the cap ", cap.name(), " at ", lanes, " lanes; `tariff cap set` changes it"));
+  }
 }
 
 void BeginPowerCaps(int64_t unix_ms, Policy& policy) {
@@ -52,7 +70,9 @@ void BeginPowerCaps(int64_t unix_ms, Policy& policy) {
   }
 }
 
-std::optional<std::string> ChangedPowerCap(const Policy& old, const Policy& policy) {
+std::optional<std::string> ChangedPowerCap(int64_t unix_ms, Policy old, Policy policy) {
+  BeginPowerCaps(unix_ms, old);
+  BeginPowerCaps(unix_ms, policy);
   for (const Policy::PowerCap& cap : policy.power_caps()) {
     const Policy::PowerCap* was = Named(old.power_caps(), cap.name());
     if (was != nullptr && was->SerializeAsString() != cap.SerializeAsString()) return cap.name();
@@ -84,19 +104,14 @@ std::optional<wire::ChangeRequest> DuePowerCap(int64_t unix_ms, const wire::Stat
 
 std::string FormatPowerCaps(const Policy& policy) {
   if (policy.power_caps().empty()) return "There are no caps.\n";
-  const LaneTotals all = AllLanes(policy);
   const LaneTotals budgets = Budgets(policy);
   std::vector<figures::Row> rows = {{"CAP", "OF", "LANES", "FROM", "UNTIL", "STATE"}};
   for (const Policy::PowerCap& cap : policy.power_caps()) {
-    const std::optional<int> region = PlaceOf(policy.regions(), cap.region());
-    const auto own = [&](const LaneTotals& totals) {
-      return region ? totals.regions[*region] : totals.fleet;
-    };
-    const double lanes = cap.has_lanes() ? cap.lanes() : cap.share() * own(all);
+    const double lanes = LanesOf(policy, cap);
     const auto when = [](int64_t time) { return time == 0 ? "-" : FormatTime(time); };
-    const char* begun = lanes <= own(budgets) ? "the tightest" : "begun";
-    rows.push_back({cap.name(), region ? cap.region() : "the fleet", figures::Lanes(lanes), when(cap.start()),
-                    when(cap.end()), cap.start() != 0 ? "waiting" : begun});
+    const char* begun = lanes <= Own(policy, cap, budgets) ? "the tightest" : "begun";
+    rows.push_back({cap.name(), cap.region().empty() ? "the fleet" : cap.region(), figures::Lanes(lanes),
+                    when(cap.start()), when(cap.end()), cap.start() != 0 ? "waiting" : begun});
   }
   return Table("llrlll", rows);
 }

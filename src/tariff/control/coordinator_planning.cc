@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "tariff/admin/history.h"
 #include "tariff/admin/power_caps.h"
 #include "tariff/control/mesh_coordinator.h"
 
@@ -45,7 +46,7 @@ void MeshCoordinator::MakeDueChange(Time now) {
   move->set_unix_ms(unix_ms);
   wire::AdminRequest request;
   *request.mutable_change() = *std::move(move);
-  desk_.OnRequest(now, LinkId{}, {Credential::Kind::kOperator, kStageAuthor}, request);
+  desk_.OnRequest(now, LinkId{}, {Credential::Kind::kOperator, kPlannerAuthor}, request);
 }
 
 std::optional<wire::State> MeshCoordinator::Replan(Time now, const Election::Hearing& hearing) {

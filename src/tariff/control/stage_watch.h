@@ -9,9 +9,6 @@
 
 namespace tariff {
 
-// The author of the changes that a StageWatch asks for. No certificate can have this name.
-inline constexpr char kStageAuthor[] = "(planner)";
-
 // Follows the rollouts that are under way. Every coordinator has every gateway's reports and keeps one of
 // these, so a new planner goes on where the last one stopped.
 class StageWatch {

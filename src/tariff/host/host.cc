@@ -8,6 +8,7 @@
 #include "tariff/host/catching_up.h"
 #include "tariff/host/contain.h"
 #include "tariff/host/handoff.h"
+#include "tariff/host/main_feeder.h"
 #include "tariff/host/matcher_links.h"
 #include "tariff/host/misfit.h"
 #include "tariff/host/product_shelf.h"
@@ -192,6 +193,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Scheduler scheduler_;
   ProductShelf shelf_{scheduler_, self().resumes()};
   Runs runs_;
+  MainFeeder feeder_;
   RecentKeys recent_keys_;
   std::unique_ptr<Allowance> allowance_;
   std::unique_ptr<CatchingUp> catching_up_;
@@ -364,7 +366,7 @@ void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product&
 
   Conform(pipeline.catalog(), work);
   Pin(pipeline, work);
-  if (work.price() >= 0 && work.horizon() > 0 && !work.has_fixed_depth()) {
+  if (work.price() >= 0 && work.horizon() > 0 && !work.has_fixed_depth() && feeder_.Sent(matcher.link)) {
     scheduler_.SetCellPrice({work.price()}, work.horizon());
   }
   // It is the sum of each hop's worst usual delay. The hops' own margins cover the first few milliseconds.

@@ -74,6 +74,12 @@ TEST_F(UnderDelay, DepthReturnsIfACollapseLeavesTheMachinesSlowerForGood) {
   EXPECT_LT(pressure_.Level(now_), 0.01);
 }
 
+TEST_F(UnderDelay, DepthSoonReturnsAfterACollapseAtTheStart) {
+  Run(500ms, [] { return 150ms; });
+  Run(3s, [] { return 10ms; });
+  EXPECT_EQ(pressure_.Level(now_), 0);
+}
+
 TEST_F(UnderDelay, RefusalsHoldBetweenThePeaksOfACollapse) {
   Run(2s, [] { return 2ms; });
   for (int peak = 0; peak < 5; ++peak) {

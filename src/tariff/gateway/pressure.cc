@@ -56,7 +56,11 @@ float Pressure::Target(Time now, float mean, Duration deadline) {
   if (level_ > 0 || collapsed_at_ == now) raised_at_ = now;
   if (now > raised_at_ + kWindow) collapsed_at_ = kLongAgo;
   const float slack = std::max(kWary, Millis(kLeastWary) / Millis(deadline));
-  if (!wary) usual_ += (std::min(mean, 2 * usual_ + slack) - usual_) / kUsualIntervals;
+  // A collapse may come first, as when a fleet starts under load. Any delay would then seem unusual.
+  if (!wary || (usual_intervals_ < kUsualIntervals && mean < kQueueing)) {
+    usual_intervals_ = std::min(usual_intervals_ + 1, kUsualIntervals);
+    usual_ += (std::min(mean, 2 * usual_ + slack) - usual_) / usual_intervals_;
+  }
   const float depth = wary ? (mean - usual_) / slack - kNoise : (standing - kQueueing) / (kFull - kQueueing);
   return std::clamp(depth, -0.5F, 1.F) + std::max((wary ? mean : standing) - kFull, 0.F) / kRefusing;
 }

@@ -41,6 +41,8 @@ class Pressure {
   // The mean target, lately. While a collapse refuses requests, nearer its peaks.
   float recent_ = 0;
   float usual_ = 0;
+  // How many it is the mean of.
+  float usual_intervals_ = 0;
   Time updated_at_ = kLongAgo;
   Time collapsed_at_ = kLongAgo;
   Time raised_at_ = kLongAgo;

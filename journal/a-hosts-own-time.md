@@ -36,3 +36,26 @@ a second, against 43 measured at e2b7e92. With a pin, a core was full at 61,000 
 
 The profile is flat. Apart from the stand-in, the allocator has about 8%, the hulls and their costs 5 to 10%, and the kernel's wake-ups 6%. Jobs, rankings and replies are still
 allocated for each request. The aims of 14 µs with prices, and 150 thousand a second on a core, are not met.
+
+## One write a pulse
+
+On `bidder` a host woke 0.85 times for each request and wrote 0.5 times, since a baseline that is older than a pulse left as soon as its call ended. A host with two or more requests in a pulse now writes on a grid of pulses, 4 ms apart at most.
+An answer does not wait if it is a retry's first, is near its deadline, or would leave its request without one for over half of its time.
+
+| µs a request, without and with | host | matcher | gateway | share |
+| --- | --- | --- | --- | --- |
+| one region, simulated | 103, 85 | 54, 47 | 107, 101 | 0.987, 0.987 |
+| real, 11 s, in turn | 146, 134 | 92, 86 | 118, 114 | 0.946, 0.958 |
+| | 139, 128 | 87, 82 | 114, 110 | 0.967, 0.973 |
+| | 142, 140 | 89, 89 | 116, 114 | 0.970, 0.879 |
+
+The real runs had twelve cores of a machine whose load average was over 150. The last one also refused 553 requests and answered 4 late, where the other five refused 1 to 59. We take that for a stall, and did not show it.
+`fast_cards_20ms` collapsed there both ways, to between 0.24 and 0.62. The simulated median rose by 0.6 ms.
+
+- **A grid of a whole pulse at 180 ms** is 10 ms, and cost `accelerators` up to 0.002. Replies carry the load by which work is placed.
+- **Letting emulated lanes sleep through shared calls' ends** cost 0.002 more, and would save real lanes nothing. It was not kept.
+
+## The priced host's floor
+
+With prices and 64 lanes, a request took 37 to 45 µs. The stand-in ranker and its emulated lanes have about 30% of that, which is nearly all of the 14 that we aimed at. Of the rest, no function has over 3%. Solving has 8%, and replies 9%.
+The search for hung lanes had 2.5%, and now ends at once while a lane is idle and no call is old. That gain is too small for this benchmark to show.

@@ -83,3 +83,27 @@ While the machine was starved, a build near the last got 0.73 and 0.74, and one 
   rule did. Hosts then had about 9 ms, and made 4,600 calls a second of 2 to 20 requests. Nothing yet stops a call that is not worth its fixed part.
 - At 12 ms with stalls the new rule gains 5 points, but refuses 35 to 45 of 60,000 requests, for 4.
 - A second call in flight for each lane would hide the way to a gRPC ranker and back. It needs a meter that can reserve for a call that has not begun, and was not built.
+
+## A second look
+
+Most of what `accelerators` lost to its faults was [no matter of calls](bugs/a-standbys-price-flooded-its-hosts.md). With that mended, we moved each constant of the rule by itself, 18 changes in all. None gained over 0.004.
+These are the best, and what came of them. *Loss* is a region that takes another's users.
+
+| | 5,000 | loss | heavy, two seeds | 20 ms |
+| --- | --- | --- | --- | --- |
+| as it was | 0.964 | 0.912 | 0.916, 0.910 | 0.940 |
+| a later stage is left one longest call and a *mean* wait: a quarter of the time on one lane, and a third on many (**chosen**) | 0.966 | 0.913 | 0.918, 0.914 | 0.940 |
+| only a pressed request cuts a call short | 0.964 | 0.913 | 0.915, 0.915 | 0.930 |
+| that, and prices aim at 1.3 times the backlog | 0.965 | 0.915 | 0.919, 0.918 | 0.936 |
+| and a quarter for each stage, calls half as long again, and more taken along | 0.968 | 0.917 | 0.927, 0.921 | 0.932 |
+| the same at 1.7 times the backlog | 0.954 | 0.904 | 0.924, 0.922 | 0.933 |
+| 1.4 times the backlog, only on hosts that share calls | 0.730 | 0.847 | 0.920, 0.918 | 0.941 |
+
+Longer calls for large requests still cost the best request of a burst its depth, which the second promise forbids. A longer backlog gains the whole scenarios 0.001 and 0.004, but the last two rows show a cliff close by.
+There both classes' queues reach their deadlines, so their backlogs are equal and their prices never part. The prediction then values an accelerator's lane like a processor's, sees room, and holds the level down.
+Forbidding it to lower a price while the backlog is twice its target gave 0.87 for 0.73, and at most 0.003 at the usual backlog. We kept neither.
+
+With both changes and [spaced writes](a-hosts-own-time.md#one-write-a-pulse), all of `accelerators` went from 0.940 to 0.955, and got 0.952 on a new seed. `heavy_baselines` stayed at 0.911.
+
+**The limit.** A baseline's wait and call may take a third of the deadline, so a one-lane host at 180 ms makes at least 33 calls a second. Those of `accelerators` made 42, which cost 2.3 points in a calm second, so no order of calls
+gains more than half a point. A point is lost to the wrong class, since `medium` is too seldom used to fill calls. Hosts that specialise in a scorer might win that, and were still not tried.

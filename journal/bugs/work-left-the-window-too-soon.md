@@ -8,4 +8,5 @@
   Leases and the ledger keep the early date, or a paused host would seem to have spent after its lease.
 - **Measured.** Four real runs of each, in turn, on two busy cores: 1.047 to 1.055 before, and 1.043 to 1.050 with that fix. Six more of the latter reached 1.052.
 - **A second cause.** Those windows ended with a probe's first item, of 2 ms. A statement of up to 3 ms was not put to the meter, as any host could risk it. But a full window at 0.3 forgives 1.2 ms. Such an item now waits for 3 ms of room.
+  Eight real runs then gave 1.042 to 1.043. They refused 0.6 to 1.4% of the usual requests at the hard limit, against 0.6 to 1.7% before.
 - **Tests.** `WorstCases.WorkThatReachesItsRankerLate*` and `HostProbes.EvenAShortItem*`, which gave 1.07 each.

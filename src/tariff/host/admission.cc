@@ -13,6 +13,8 @@ constexpr float kBaselineMemorySeconds = 0.3F;
 // not finished wastes its lane time.
 constexpr float kQueueOverrun = 0.4F;
 constexpr Compute kMostQueueOverrun{4};
+// From this many requests in a period of writes, answers gain by waiting for each other.
+constexpr float kBusyRequests = 2;
 constexpr size_t kMaxJobs = 4096;
 
 }  // namespace
@@ -94,7 +96,8 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
   MeterStatements(now, job);
   if (trial) ProbeBaseline(now, *job);
   ProbeStaleScorers(now, *job);
-  job->Arrive(now);
+  busy_ = baseline_load_ * Millis(WritePeriod(deadline_)) > kBusyRequests * typical_baseline_.amount;
+  job->Arrive(now, busy_);
   jobs_.Add(job);
   if (const std::optional<Ledger::Refusal> why = Misfit(now, *job, may_bounce)) {
     Refuse(now, std::move(job), *why);

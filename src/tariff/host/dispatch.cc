@@ -28,6 +28,13 @@ constexpr float kLongestCall = 0.25F;
 constexpr float kOverrun = 1.1F;
 // In deadlines: an answer is held no nearer to when it is due.
 constexpr float kHeldAnswersLeave = 0.375F;
+// Replies carry the load that a matcher places work by, so a longer one costs share, and saves little more.
+constexpr Duration kLongestWritePeriod = FromMillis(4);
+
+// With less time it came from afar or is a retry, and someone may be about to give up on it.
+bool Young(const Job& job) {
+  return job.due() + job.reserved() - job.arrived() >= job.pipeline().deadline() * 3 / 5;
+}
 
 int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready& ready) {
   const Compute fixed = work.paces.Fixed(ready.scorer);
@@ -56,7 +63,7 @@ Time QuietUntil(Time ends, const Job& job) {
   const Time latest = job.has_baseline() ? job.due() - 2 * Rhythm::For(job.pipeline().deadline()).pulse
                                          : BaselineMayWaitUntil(job);
   const Time ready = ends + FromMillis(job.Left().amount * kOverrun);
-  return std::max(ends, std::min(AnswerMayWaitUntil(ready, job), latest));
+  return NextWrite(std::max(ends, std::min(AnswerMayWaitUntil(ready, job), latest)), job);
 }
 
 // Returns `now` if it has started a call or ended the job's work, and otherwise when to try again.
@@ -157,10 +164,17 @@ bool Workload::Open(Job& job) const {
 }
 
 Time BaselineMayWaitUntil(const Job& job) {
-  const Duration deadline = job.pipeline().deadline();
-  // With less time it came from afar or is a retry, and someone may be about to give up on it.
-  const bool young = job.due() + job.reserved() - job.arrived() >= deadline * 3 / 5;
-  return job.arrived() + (young ? Rhythm::For(deadline).pulse : Duration::zero());
+  return job.arrived() + (Young(job) ? Rhythm::For(job.pipeline().deadline()).pulse : Duration::zero());
+}
+
+Duration WritePeriod(Duration deadline) { return std::min(Rhythm::For(deadline).pulse, kLongestWritePeriod); }
+
+Time NextWrite(Time at, const Job& job) {
+  if (!job.host_is_busy() || (!job.answered() && !Young(job))) return at;
+  const Duration period = WritePeriod(job.pipeline().deadline());
+  const Time write(period * ((at.time_since_epoch() + period - Duration(1)) / period));
+  const Time latest = job.answered() ? job.due() - period : BaselineMaySpreadUntil(job);
+  return write <= latest ? write : at;
 }
 
 Time BaselineMaySpreadUntil(const Job& job) { return job.arrived() + (job.due() - job.arrived()) / 2; }

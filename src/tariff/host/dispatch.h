@@ -41,5 +41,9 @@ Time BaselineMayWaitUntil(const Job& job);
 Time BaselineMaySpreadUntil(const Job& job);
 // The same for a final answer that is `ready` then, if the matcher lets it wait.
 Time AnswerMayWaitUntil(Time ready, const Job& job);
+// A busy host writes this often.
+Duration WritePeriod(Duration deadline);
+// The write for an answer that would go `at` this time, if it can wait.
+Time NextWrite(Time at, const Job& job);
 
 }  // namespace tariff

@@ -79,7 +79,12 @@ class Job : public std::enable_shared_from_this<Job> {
   Time due() const { return due_; }
   const Rank& rank() const { return listing_.rank; }
   bool queued() const { return listing_.tally != nullptr; }
-  void Arrive(Time now) { arrived_ = now; }
+  // A `busy` host has several requests in each period of writes.
+  void Arrive(Time now, bool busy) {
+    arrived_ = now;
+    host_is_busy_ = busy;
+  }
+  bool host_is_busy() const { return host_is_busy_; }
   Time arrived() const { return arrived_; }
   std::optional<Duration> hold_after() const { return hold_after_; }
   // The hosts that its other copies may have crashed or hung.
@@ -273,6 +278,7 @@ class Job : public std::enable_shared_from_this<Job> {
   int fixed_depth_ = kBaseline;
   bool has_baseline_ = false;
   bool aimed_ = false;
+  bool host_is_busy_ = false;
   int best_ = kBaseline;
   int target_ = kBaseline;
   Price cleared_;

@@ -18,8 +18,8 @@ constexpr double kSpareShare = 0.04;
 // Of the allowance: a window with less than this unspent is nearly full.
 constexpr double kNearlyFull = 0.25;
 constexpr Duration kLeastRun = FromMillis(2);
-// Debts must still be paid off when all optional work is withheld.
-constexpr double kLeastReleased = 0.02;
+// Debts must still be paid off when all of the allowance is saved.
+constexpr double kLeastUnsaved = 0.02;
 // A call waits for room for items that take this many times its fixed part.
 constexpr int kItemsForFixed = 16;
 // A lane takes a rest up to this long by itself, with its next call in hand.
@@ -59,14 +59,12 @@ MeteredLanes::MeteredLanes(Lanes& lanes) : lanes_(lanes), states_(lanes.count())
 }
 
 void MeteredLanes::Open(Time opens_at) {
-  settled_at_.reset();
   usable_from_ = opens_at + kLeastRun;
   lapse_ = opens_at;
   for (State& state : states_) state.window = WindowMeter(opens_at);
 }
 
 void MeteredLanes::SetAllowance(Time now, double allowance) {
-  settled_at_.reset();
   if (allowance < allowance_) Preempt(now, count(), kLongAgo);
   if (std::exchange(allowance_, allowance) != allowance) changed_at_ = now;
   for (int lane = 0; lane < count(); ++lane) {
@@ -97,13 +95,8 @@ void MeteredLanes::Repace(Time now) {
   }
 }
 
-void MeteredLanes::Withhold(Time now, double share) {
-  const double released = share > 0 ? std::max(1 - share, kLeastReleased) : 1;
-  if (std::exchange(released_, released) != released) Repace(now);
-}
-
 void MeteredLanes::Save(Time now, double share) {
-  const double unsaved = std::max(1 - share, kLeastReleased);
+  const double unsaved = std::max(1 - share, kLeastUnsaved);
   if (std::exchange(unsaved_, unsaved) != unsaved) Repace(now);
 }
 
@@ -166,20 +159,6 @@ void MeteredLanes::SetDeadline(Duration deadline) {
 
 Time MeteredLanes::OverdueAt(const Running& running) const {
   return running.start + Times(running.limit + 4 * running.item, 1 / Duty(duty_at_));
-}
-
-Time MeteredLanes::SettledAt(Time now) const {
-  if (settled_at_) return *settled_at_;
-  Time settled_at = kLongAgo;
-  bool known = true;
-  for (const State& state : states_) {
-    const bool deferred = state.running && allowance_ < state.window.allowance();
-    settled_at = std::max(settled_at, deferred ? std::max(now, OverdueAt(*state.running)) + kLongestLead
-                                               : state.window.settled_at());
-    known = known && !deferred;
-  }
-  if (known) settled_at_ = settled_at;
-  return settled_at;
 }
 
 Duration MeteredLanes::RoomForBound(Time now, const State& state, const Wish& wish, Duration run) {
@@ -551,11 +530,14 @@ Duration MeteredLanes::Blocked(Time now, Duration length) {
   return ready - now;
 }
 
-Time MeteredLanes::HungAt(Duration patience) const {
+Time MeteredLanes::HungAt(Duration patience, Time by) const {
   // A hung call counts as spend, and this many fill the host's window.
   const int filling = std::max(
       static_cast<int>(std::ceil(kWindowLimit * allowance_ * count() - Seconds(kOverrunRepeats))), 1);
   if (running() < std::min(filling, count())) return kNever;
+  // Any such number of calls includes one of the oldest `filling`.
+  const auto young = [&](const Span& span) { return span.start + kWindow > by; };
+  if (AnyIdle() && std::all_of(spans_.begin() + filling - 1, spans_.end(), young)) return kNever;
   Time all_at = kLongAgo;
   absl::InlinedVector<Time, 8> filled_at;
   for (const State& state : states_) {

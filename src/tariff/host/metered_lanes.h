@@ -98,9 +98,8 @@ class MeteredLanes {
   void KeepDebts(bool keep) {
     for (State& state : states_) state.pacer.KeepDebts(keep);
   }
-  // Optional work is to leave this share of the allowance unspent. Baselines may still have it all.
-  void Withhold(Time now, double share);
-  // And this share of the rest, so that the windows come to have room for a long item.
+  // Optional work is to leave this share of the allowance unspent, so that the windows come to have room for
+  // a long item. Baselines may still have it all.
   void Save(Time now, double share);
   // Whether some lane's meter could grant a run of this length now, and a lease cover it.
   bool HasRoom(Time now, Duration length);
@@ -112,11 +111,9 @@ class MeteredLanes {
   double allowance() const { return allowance_; }
   const Headroom& headroom() const { return headroom_; }
   // The part of the allowance that optional work may use.
-  double paced() const { return allowance_ * headroom_.paced() * released_ * unsaved_; }
+  double paced() const { return allowance_ * headroom_.paced() * unsaved_; }
   // When the first allowance leaves room.
   Time usable_from() const { return usable_from_; }
-  // From then on, no lane accrues more than the allowance.
-  Time SettledAt(Time now) const;
   int count() const { return static_cast<int>(states_.size()); }
   bool interruptible() const { return lanes_.interruptible(); }
   bool connected() const { return lanes_.connected(); }
@@ -167,8 +164,8 @@ class MeteredLanes {
   // The first time at which a running call will have taken its limit, or kNever.
   Time first_limit() const { return first_limit_; }
   // When every lane will be so far past its call's limit that the ranker must have hung, or so many that they
-  // leave the others no allowance.
-  Time HungAt(Duration patience) const;
+  // leave the others no allowance. It may be kNever if that is after `by`.
+  Time HungAt(Duration patience, Time by) const;
   // Whether one of the job's calls is that far past its limit.
   bool Hangs(Time now, const Job& job, Duration patience) const;
   // How long the job's oldest call has run.
@@ -181,7 +178,7 @@ class MeteredLanes {
   struct State {
     WindowMeter window;
     Pacer pacer;
-    // The same with nothing withheld, which tells whether baselines overdraw the allowance.
+    // The same with nothing saved, which tells whether baselines overdraw the allowance.
     Pacer whole_pacer;
     // The same for the time that calls hold the lane, which is more than they are charged if they travel to
     // another process. Such lanes may never spend their allowance, and would seem rested however busy they
@@ -240,7 +237,6 @@ class MeteredLanes {
   Lanes& lanes_;
   std::vector<State> states_;
   double allowance_ = 0;
-  double released_ = 1;
   double unsaved_ = 1;
   struct {
     std::weak_ptr<const Job> job;
@@ -261,8 +257,6 @@ class MeteredLanes {
   Time first_limit_ = kNever;
   mutable PacerDebts debts_;
   mutable Time debts_until_ = kLongAgo;
-  // Known while no lane has a fall still to take up.
-  mutable std::optional<Time> settled_at_;
   // The lane that last came free. It may still be awake.
   int latest_ = 0;
   Time usable_from_ = kNever;

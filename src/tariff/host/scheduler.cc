@@ -193,9 +193,9 @@ void Scheduler::OnCallDone(Time now, int lane, const CallResult& result) {
 
 void Scheduler::Advance(Time now) {
   const Duration patience = Rhythm::For(deadline_).patience;
-  hung_ = now - patience >= lanes_.first_limit() && now >= lanes_.HungAt(patience);
+  hung_ = now - patience >= lanes_.first_limit() && now >= lanes_.HungAt(patience, now);
   // Answers that wait to share a write need not go for a turn that only plans.
-  const bool plans = unplanned_at_ != kNever;
+  const bool plans = unplanned_at_ != kNever || (busy_ && now < sent_at_ + WritePeriod(deadline_));
   Decide(now);
   if (!plans || now >= send_at_) Send(now);
 }
@@ -318,7 +318,7 @@ void Scheduler::Retire(Time now) {
     if (job->done() || !job->status().ok()) {
       Leave(now, {std::move(job)});
     } else if (job->has_baseline() && !job->answered()) {
-      send_at_ = std::min(send_at_, BaselineMayWaitUntil(*job));
+      send_at_ = std::min(send_at_, NextWrite(std::max(now, BaselineMayWaitUntil(*job)), *job));
       unanswered_.push_back(std::move(job));
     }
   }
@@ -329,7 +329,8 @@ void Scheduler::Leave(Time now, Leaving leaving) {
   lanes_.Interrupt(now, *leaving.job);
   jobs_.Remove(*leaving.job);
   const bool answer = !leaving.refusal && leaving.job->status().ok();
-  send_at_ = std::min(send_at_, answer ? AnswerMayWaitUntil(now, *leaving.job) : now);
+  send_at_ =
+      std::min(send_at_, answer ? NextWrite(AnswerMayWaitUntil(now, *leaving.job), *leaving.job) : now);
   leaving_.push_back(std::move(leaving));
 }
 
@@ -347,6 +348,7 @@ void Scheduler::SendFailure(Time now, const Job& job) {
 }
 
 void Scheduler::Send(Time now) {
+  if (send_at_ != kNever) sent_at_ = now;
   std::swap(leaving_, sending_);
   for (const Leaving& leaving : sending_) {
     Job& job = *leaving.job;
@@ -400,7 +402,8 @@ Time Scheduler::NextWake() const {
                 jobs_.empty() ? kNever : jobs_.all().front()->due()});
   const Duration patience = Rhythm::For(deadline_).patience;
   // No call hangs before it has passed its limit, and that is far quicker to ask.
-  return hung_ || next - patience <= lanes_.first_limit() ? next : std::min(next, lanes_.HungAt(patience));
+  return hung_ || next - patience <= lanes_.first_limit() ? next
+                                                          : std::min(next, lanes_.HungAt(patience, next));
 }
 
 void Scheduler::Describe(Time now, wire::HostLoad& load) {

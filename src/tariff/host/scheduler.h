@@ -202,6 +202,9 @@ class Scheduler {
   Time unplanned_at_ = kNever;
   Time retry_at_ = kNever;
   Time send_at_ = kNever;
+  Time sent_at_ = kLongAgo;
+  // Several requests come in each period of writes, so answers wait for each other.
+  bool busy_ = false;
   bool hung_ = false;
   Time revived_at_ = kLongAgo;
   Totals totals_;

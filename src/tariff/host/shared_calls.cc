@@ -13,9 +13,7 @@ namespace {
 constexpr float kBaselineWithin = 0.3F;
 // In deadlines: a baseline's wait for a lane and its own call take at most this together.
 constexpr float kWaitAndCall = 0.34F;
-// Each later stage of a request is left this share of the request's time, beside its own items.
-constexpr float kShareAStage = 0.33F;
-// Its last call is to end this share early, so that a short stall does not waste it.
+// A request's last call is to end this share early, so that a short stall does not waste it.
 constexpr float kShareAtTheEnd = 0.1F;
 // In fixed parts of a call: it is thin while its items take less than the first. A baseline takes the rest of
 // its stage along if that takes no more than the second.
@@ -85,11 +83,13 @@ struct Queues {
 };
 using Survey = absl::InlinedVector<Queues, kMaxScorers>;
 
-// When the stage with the `ready` items should end, on the way to the job's target.
-Time StageDue(const Job& job, const Job::Ready& ready) {
+// When the stage with the `ready` items should end, on the way to the job's target. Each later one is left
+// the time of the longest call, and of a mean wait for one of `width` lanes.
+Time StageDue(const Job& job, const Job::Ready& ready, int width) {
+  const float share_a_stage = kWaitAndCall * (1 - 0.5F / static_cast<float>(width + 1));
   const Compute own = ready.item_cost * static_cast<float>(ready.items + ready.onward_items);
   const auto later = static_cast<float>(job.StagesAfter(ready));
-  const float share = std::min(kShareAStage * later, later / (later + 1)) + kShareAtTheEnd;
+  const float share = std::min(share_a_stage * later, later / (later + 1)) + kShareAtTheEnd;
   const Compute items = std::max(job.Left() - own, Compute{});
   return job.due() - FromMillis(items.amount + Millis(job.due() - job.arrived()) * share);
 }
@@ -184,14 +184,17 @@ class Filling {
 class Planner {
  public:
   Planner(Time now, const Workload& work)
-      : now_(now), work_(work), lanes_(work.lanes), stretch_(kCallOverrun / lanes_.Duty(now)) {}
+      : now_(now),
+        work_(work),
+        lanes_(work.lanes),
+        stretch_(kCallOverrun / lanes_.Duty(now)),
+        width_(std::max(lanes_.Width(now), 1)) {}
 
   // Both return when to try again.
   Time StartLoneCalls();
   Time StartCallsOfMany();
 
  private:
-  int Width() const { return std::max(lanes_.Width(now_), 1); }
   // The jobs that may run now, `alone` or not: those without a baseline first, and each kind by deadline.
   Waitings Gather(bool alone) const;
   bool TakesAlong(const Job::Ready& baseline) const;
@@ -207,6 +210,7 @@ class Planner {
   const Workload& work_;
   MeteredLanes& lanes_;
   float stretch_;
+  int width_;
 };
 
 Waitings Planner::Gather(bool alone) const {
@@ -214,7 +218,7 @@ Waitings Planner::Gather(bool alone) const {
   const auto add = [&](Job& job) {
     const std::optional<Job::Ready>& ready = job.ready();
     if (!ready || !job.MayRun() || ready->alone != alone) return;
-    const Time due = job.has_baseline() ? StageDue(job, *ready) : BaselineDue(job, *ready);
+    const Time due = job.has_baseline() ? StageDue(job, *ready, width_) : BaselineDue(job, *ready);
     jobs.push_back({&job, due});
   };
   work_.jobs.Update();
@@ -233,7 +237,7 @@ bool Planner::TakesAlong(const Job::Ready& baseline) const {
 // it is only for requests that are small beside a call's fixed part.
 Compute Planner::Longest(const Queue& queue) const {
   const bool small = queue.cost <= queue.fixed * static_cast<float>(queue.requests);
-  const auto width = static_cast<float>(small ? Width() : 1);
+  const auto width = static_cast<float>(small ? width_ : 1);
   return {std::min(Millis(work_.shortest) * kWaitAndCall * width / (width + 1),
                    Millis(lanes_.headroom().longest_call()))};
 }
@@ -257,7 +261,7 @@ Survey Planner::SurveyOf(std::span<const Waiting> jobs) const {
     queues->baselines.Add(ready, ready.items, waiting.end_by);
     // A baseline is no reason to hurry the optional work of its scorer, which would starve the later stages.
     queues->all.Add(ready, ready.items + (TakesAlong(ready) ? ready.onward_items : 0),
-                    StageDue(*waiting.job, ready));
+                    StageDue(*waiting.job, ready, width_));
   }
   for (auto& [all, baselines] : survey) {
     const Compute most = std::max({Longest(all), lone_item, baselines.cost});
@@ -273,7 +277,7 @@ Survey Planner::SurveyOf(std::span<const Waiting> jobs) const {
 Time Planner::StartBy(const Survey& survey) const {
   Time start_by = kNever;
   for (size_t stage = survey.size(); stage-- > 0;)
-    start_by = std::min(survey[stage].start_by(), start_by - survey[stage].all.length / Width());
+    start_by = std::min(survey[stage].start_by(), start_by - survey[stage].all.length / width_);
   return start_by;
 }
 
@@ -322,7 +326,7 @@ Time Planner::TryRun(std::span<const Waiting> jobs, const Queue& queue, bool wit
     if (ready.scorer != queue.scorer) continue;
     if (waiting.job->has_baseline()) {
       optional.push_back(waiting);
-    } else if (const Time due = StageDue(*waiting.job, ready);
+    } else if (const Time due = StageDue(*waiting.job, ready, width_);
                filling.Offer(waiting, true) && TakesAlong(ready)) {
       optional.push_back({waiting.job, due});
     }

@@ -234,6 +234,31 @@ TEST_F(OneLink, ACancelledRequestLeavesNothing) {
   EXPECT_FALSE(response_.has_value());
 }
 
+TEST_F(OneLink, AFewStallsEndOnlyRequestsThatHaveAnAnswerEarly) {
+  for (int stall = 0; stall < 3; ++stall) caller_->OnWake(now_ = caller_->NextWake() + 10ms);
+  v1::RankResponse baseline;
+  baseline.set_tag(Ask(45ms));
+  baseline.set_provisional(true);
+  baseline.mutable_answer();
+  Hear(baseline);
+  EXPECT_LT(Await(), 35ms);
+  Ask(45ms);
+  EXPECT_GT(Await(), 39ms);
+}
+
+TEST_F(OneLink, WhatIsKeptBackForStallsDoesNotMakeANewRequestStale) {
+  for (int stall = 0; stall < 3; ++stall) caller_->OnWake(now_ = caller_->NextWake() + 10ms);
+  v1::RankResponse news;
+  news.mutable_pulse()->set_serving(true);
+  news.mutable_pulse()->set_deadline_us(180'000);
+  for (const float shed : {0.01F, 0.F}) {
+    news.mutable_pulse()->set_shed_share(shed);
+    Hear(news);
+  }
+  Ask(30ms);
+  EXPECT_FALSE(response_.has_value());
+}
+
 TEST_F(OneLink, ALongWayIsNotRuledOutByWhatIsKeptBackForStalls) {
   for (int pings = 0; pings < 12; ++pings) {
     caller_->OnWake(now_ += 250ms);

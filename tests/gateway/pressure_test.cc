@@ -33,6 +33,18 @@ TEST_F(UnderDelay, StallsCostNothing) {
   EXPECT_EQ(highest_, 0);
 }
 
+TEST_F(UnderDelay, AStallCostsNothingAtAShortDeadlineEither) {
+  for (int stall = 0; stall < 40; ++stall) {
+    now_ += 8ms;
+    // Its backlog takes as long again to read.
+    for (Duration waited = 10ms; waited > -100ms; waited -= 1ms) {
+      pressure_.Add(now_ += 1ms, std::max<Duration>(waited, 1ms), 20ms);
+      highest_ = std::max(highest_, pressure_.Level(now_));
+    }
+  }
+  EXPECT_EQ(highest_, 0);
+}
+
 TEST_F(UnderDelay, AQueueThatLeavesTimeForBaselinesCutsOnlyDepth) {
   Run(10s, [] { return 45ms; });
   EXPECT_GT(pressure_.Level(now_), 0.4);

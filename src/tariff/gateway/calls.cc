@@ -173,6 +173,7 @@ bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
   work.set_time_left_us((time_left - HopMargin(time_left)).count());
   work.set_sent_us(Stamp(now));
   work.set_margin_us((call.margin + matcher.lateness.get()).count());
+  work.set_grace_us(call.grace.count());
   work.set_may_bounce(may_bounce);
   work.set_casualties(call.casualties());
   parts_.mesh.SendWork(matcher, call.message);

@@ -265,6 +265,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
     return calls_.dispatcher().Finish(now, call);
 
   call.margin = std::min(Duration(request->margin_us()), deadline);
+  if (keeps_time) call.grace = std::min(Duration(request->grace_us()), deadline - given);
   call.waited = waited.here;
   if (calls_.Sheds(now, call, *pipeline, caller, *request)) return calls_.dispatcher().Finish(now, call);
   // Only a caller that keeps its own time asks again.
@@ -285,6 +286,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   request->clear_casualties();
   request->clear_may_bounce();
   request->clear_margin_us();
+  request->clear_grace_us();
   request->clear_tag();
   request->clear_provisional();
   request->clear_sent_us();

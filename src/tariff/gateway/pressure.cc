@@ -8,6 +8,8 @@ namespace tariff {
 namespace {
 
 constexpr int kIntervalsADeadline = 8;
+// Stalls do not shrink with the deadline, and one of two time slices must not fill three intervals.
+constexpr Duration kLeastInterval = FromMillis(7.5);
 // Transits, as shares of the deadline. Depth starts to go at the first, and is gone at the second, where
 // refusals start. They reach half of the requests `kRefusing` further on.
 constexpr float kQueueing = 0.11F;
@@ -74,7 +76,7 @@ void Pressure::Add(Time now, Duration transit, Duration deadline) {
   }
   sum_ += std::min(Millis(transit) / Millis(deadline), 1.F);
   count_ += 1;
-  if (now - updated_at_ < deadline / kIntervalsADeadline) return;
+  if (now - updated_at_ < std::max(deadline / kIntervalsADeadline, kLeastInterval)) return;
   const Duration elapsed = std::min({now - std::exchange(updated_at_, now), deadline / 2, kMemory});
   const float target = Target(now, std::exchange(sum_, 0.F) / std::exchange(count_, 0.F), deadline);
   recent_ = Remember(now, target, elapsed);

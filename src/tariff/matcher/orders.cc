@@ -95,9 +95,10 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
   if (work.retry() && order.earlier_casualties == 0)
     order.earlier_casualties = order.twins_casualties = CasualtiesOfTwin(work.key());
   order.margin = std::min(Duration(work.margin_us()), longest_deadline_);
+  order.grace = std::min(Duration(work.grace_us()), longest_deadline_);
   order.layout = work.layout();
   if (size() > kMaxOpen) order.reason = v1::Refusal::TOO_MANY_REQUESTS;
-  if (size() > kMaxOpen || !trusted || !in_policy_ || time_left <= Duration::zero()) {
+  if (size() > kMaxOpen || !trusted || !in_policy_ || time_left + order.grace <= Duration::zero()) {
     dispatcher_.Finish(now, order);
     return nullptr;
   }

@@ -85,6 +85,12 @@ void Dispatcher::Remove(Time now, Upstream& peer) {
   blame_.OnGone(peer.link);
 }
 
+bool Dispatcher::SpendGrace(OpenRequest& request) {
+  if (request.grace == Duration::zero()) return false;
+  requests_.SetDue(request, request.due + std::exchange(request.grace, {}));
+  return true;
+}
+
 void Dispatcher::OnLost(Time now, OpenRequest& request, Attempt& attempt) const {
   attempt.lost = true;
   CountCasualties(request);
@@ -351,6 +357,7 @@ void Dispatcher::Start(Time now, OpenRequest& request) {
 }
 
 bool Dispatcher::Send(Time now, OpenRequest& request) {
+  if (!request.attempts.empty() || request.due - now < rhythm_.patience) SpendGrace(request);
   const auto spent = std::ranges::count_if(request.attempts, [&](const Attempt& attempt) {
     return attempt.state != State::kBounced && (attempt.timed_out || Find(attempt.link) != nullptr);
   });
@@ -562,9 +569,11 @@ std::unique_ptr<OpenRequest> Dispatcher::Close(OpenRequest& request) {
 }
 
 bool Dispatcher::Expire(Time now) {
-  const bool any = requests_.NextDue() <= now;
+  bool any = false;
   // The peers know the deadline, and need no cancel.
   while (OpenRequest* request = requests_.FirstDue(now)) {
+    if (!request->answered() && SpendGrace(*request)) continue;
+    any = true;
     if (!request->answered()) CountCasualties(*request);
     // One peer was full, but the one that then took it was not.
     if (request->reason == v1::Refusal::OVER_HARD_LIMIT &&

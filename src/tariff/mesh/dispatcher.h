@@ -30,6 +30,8 @@ namespace tariff {
 //    All hops share that count, and at three the request is sent to no more. So it is after three routers
 //    have died with it. A host whose ranker fails is ejected only once another has served the same request.
 //
+// A request without an answer spends its grace when it is sent again, is sent with little time, or falls due.
+//
 // A request is short if its caller gave it clearly less than the policy's deadline, and these rules then go
 // by its own time. Peers pulse by the policy's, so they are asked for the pulses in between.
 class Dispatcher {
@@ -130,6 +132,8 @@ class Dispatcher {
   // Short requests have one for each doubling of their time, since they resend at stalls that others wait
   // out.
   RetryBudget& BudgetOf(const OpenRequest& request);
+  // Returns whether it had any.
+  bool SpendGrace(OpenRequest& request);
   void OnLost(Time now, OpenRequest& request, Attempt& attempt) const;
   void CountCasualties(OpenRequest& request) const;
   // Whether those counts allow another attempt.

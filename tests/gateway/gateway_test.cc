@@ -327,6 +327,36 @@ TEST_F(OneGateway, APlainCallThatIsShedCostsNoEstimate) {
   EXPECT_EQ(estimates, works_.size());
 }
 
+TEST_F(OneGateway, InALastingOverloadNoPlainCallIsBegunWithMostOfItsTimeGone) {
+  HasDepthAfter(150ms, 150ms);
+  works_.clear();
+  const LinkId caller = Connect();
+  for (int request = 0; request < 600; ++request) {
+    Ask(caller, {}, 150ms, 150ms);
+    Wait(5ms);
+  }
+  EXPECT_THAT(works_, IsEmpty());
+  EXPECT_EQ(responses_[caller].at(599).refusal().reason(), v1::Refusal::OVERLOADED);
+  // A stall is no overload.
+  Wait(1s);
+  Ask(caller, {}, 150ms, 150ms);
+  EXPECT_THAT(works_, SizeIs(1));
+}
+
+TEST_F(OneGateway, AFirstAnswerIsPassedOnWithinTheCallersGrace) {
+  v1::RankRequest request;
+  request.set_provisional(true);
+  request.set_time_left_us(100'000);
+  request.set_grace_us(30'000);
+  const LinkId caller = Connect();
+  Ask(caller, request);
+  EXPECT_LE(works_.at(0).time_left_us(), 100'000);
+  EXPECT_EQ(works_.at(0).grace_us(), 30'000);
+  Wait(120ms);
+  Answer();
+  EXPECT_TRUE(responses_[caller].back().has_answer());
+}
+
 TEST_F(OneGateway, AModelThatThrowsLeavesRequestsMeanFigures) {
   model_.on_estimate = []() -> absl::Status { throw 7; };  // NOLINT(hicpp-exception-baseclass)
   Ask(Connect());

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "tariff/mesh/longest_wait.h"
 #include "tariff/mesh/silence.h"
 #include "tariff/mesh/upstream.h"
 
@@ -39,7 +40,7 @@ class Backlog {
   }
   // If it binds. `rank` is that of the request's value, from 0 to 1.
   bool Admits(const Upstream& gateway, Duration timeout, float rank) const {
-    return Within(gateway, std::lerp(kShortestWait, kLongestWait, rank) * Seconds(timeout));
+    return Within(gateway, Seconds(LongestWaitInOverload(timeout, rank)));
   }
 
  private:
@@ -49,9 +50,6 @@ class Backlog {
   }
 
   static constexpr uint64_t kFew = 64;
-  // As shares of its timeout, for the least and the most valuable request.
-  static constexpr double kShortestWait = 0.25;
-  static constexpr double kLongestWait = 0.45;
   // An overload goes on for as long as the wait is one at which a gateway would shed.
   static constexpr double kLastingWait = 0.3;
 

@@ -1,6 +1,7 @@
 #include "tariff/gateway/calls.h"
 
 #include "tariff/economy/estimate.h"
+#include "tariff/mesh/longest_wait.h"
 #include "tariff/policy/reach.h"
 
 namespace tariff {
@@ -31,12 +32,16 @@ Inquiry& Calls::Open(Time now, Time due, const Addressee& caller) {
 
 bool Calls::Sheds(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller,
                   const v1::RankRequest& request) {
-  const float shed = call.caller.provisional ? 0 : Shed(now);
-  if (shed == 0 || !(request.value() >= 0 && request.value() <= kMaxValue)) return false;
+  if (call.caller.provisional) return false;
+  const float shed = Shed(now);
+  if (shed > 0) overloaded_until_ = now + kWindow;
+  if (now >= overloaded_until_ || !(request.value() >= 0 && request.value() <= kMaxValue)) return false;
   const std::string tenant = standings_.TenantOf(caller, pipeline.name(), request.surface());
   call.rank = standings_.Add(tenant, WeightedValue(pipeline, OwnValue(*snapshot_, request)), true);
   call.ranked = true;
-  if (call.rank >= shed) return false;
+  if (call.rank >= shed && call.waited <= LongestWaitInOverload(call.timeout, call.rank)) return false;
+  // Calls that are refused tell the pressure nothing.
+  overloaded_until_ = now + kWindow;
   parts_.streams.OnRanked(now, call.caller.stream, request, call.rank);
   call.reason = v1::Refusal::OVERLOADED;
   return true;

@@ -72,8 +72,9 @@ class Calls final : private Dispatcher::Hop {
 
   // Start, Reject or the dispatcher's Finish must follow.
   Inquiry& Open(Time now, Time due, const Addressee& caller);
-  // Whether it is a plain caller's, and among those that no region has the time for. It is then not worth an
-  // estimate, and the dispatcher's Finish must follow. The library keeps such requests back itself.
+  // Whether it is a plain caller's, and among those that no region has the time for, or that have waited too
+  // long in such an overload. It is then not worth an estimate, and the dispatcher's Finish must follow. The
+  // library keeps such requests back itself.
   bool Sheds(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller,
              const v1::RankRequest& request);
   void Start(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller);
@@ -131,8 +132,10 @@ class Calls final : private Dispatcher::Hop {
   Standings standings_;
   Usage usage_;
   std::array<Pressure, kMaxRegions> pressures_;
+  std::array<Time, kMaxRegions> used_until_{};
   StarvedCells starved_cells_;
   Time pressed_until_ = kLongAgo;
+  Time overloaded_until_ = kLongAgo;
   Time plain_until_ = kLongAgo;
 };
 

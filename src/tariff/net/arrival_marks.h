@@ -15,6 +15,9 @@ class ArrivalMarks {
   void Mark(Time now, int socket);
   // Returns the earliest that these bytes can have been sent, or kLongAgo if that is no news.
   Time OnRead(size_t bytes);
+  // The socket was found empty. Returns whether that shows that nothing waited behind it. After a long
+  // backlog TCP pauses now and then, as for a dropped packet, and all but always in the middle of a record.
+  bool OnEmpty(bool mid_record);
 
  private:
   struct Entry {
@@ -25,6 +28,9 @@ class ArrivalMarks {
   // Their offsets rise, and none has been reached.
   std::vector<Entry> marks_;
   uint64_t read_ = 0;
+  Time full_since_ = kNever;
+  // It has been full for long, and the sender may still hold more.
+  bool held_back_ = false;
 };
 
 }  // namespace tariff

@@ -22,6 +22,8 @@ constexpr size_t kMaxContinuations = 1024;
 constexpr uint8_t kUncompressed = 0;
 // What an open call, or a frame that waits in libnghttp2, takes besides its messages.
 constexpr size_t kCallBytes = 1024;
+// So many calls that were refused as they were read are ended at once, while they are still in the cache.
+constexpr size_t kManyWaitingFrames = 16;
 
 using Fields = absl::InlinedVector<nghttp2_nv, 8>;
 
@@ -278,6 +280,8 @@ void GrpcConnection::OnBytes(Time now, std::string_view bytes) {
   }
   awaited_.clear();
   FlushSoon();
+  if (serves_ && stream_ && nghttp2_session_get_outbound_queue_size(session_) >= kManyWaitingFrames)
+    return OnFlush(now);
   Report();
 }
 

@@ -108,7 +108,7 @@ class ServedCall : public Link, public GrpcCall, public std::enable_shared_from_
  private:
   void OnEnd(Time now, const absl::Status& /*status*/) override {
     if (!std::exchange(open_, false)) return;
-    board_.Remove(id_);
+    board_.Forget(id_);
     board_.role().OnClose(now, id_);
   }
 

@@ -164,6 +164,7 @@ class TcpStream final : public Stream {
 
   void Read(const std::weak_ptr<bool>& alive) {
     std::array<char, kReadBytes> buffer;  // left uninitialised, as it is written before it is read
+    if (options_.caller && emptied_at_ && !marks_.OnEmpty(tls_ && tls_->mid_record())) emptied_at_.reset();
     if (options_.caller && !emptied_at_) marks_.Mark(Now(), socket_->number());
     for (size_t most = kFirstReadBytes; !alive.expired();) {
       const Time start = Now();

@@ -54,6 +54,8 @@ class TlsSession {
   }
   absl::Status Encrypt(std::string_view plaintext);
 
+  // Whether Decrypt() last lacked the rest of a record.
+  bool mid_record() const { return SSL_want_read(ssl_); }
   bool resumed() const { return SSL_session_reused(ssl_) == 1; }
   // Every context needs this once.
   static void SetCallbacks(SSL_CTX* context);

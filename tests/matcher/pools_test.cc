@@ -8,6 +8,7 @@
 #include "tariff/economy/estimate.h"
 #include "tariff/matcher/pool_wishes.h"
 #include "tariff/matcher/queues.h"
+#include "tariff/matcher/soonest.h"
 
 namespace tariff {
 namespace {
@@ -64,6 +65,24 @@ class MatchersPools : public testing::Test {
   Queues queues_{pools_, 1};
   std::unique_ptr<Market> market_ = MakePricedMarket();
 };
+
+TEST_F(MatchersPools, SpreadAFloodOfRequestsThatTakeNextToNoLaneTime) {
+  const std::vector hosts = {Join({}), Join({}), Join({})};
+  for (const Pools::HostId host : hosts) pools_.View(host).rate = pools_.View(host).lanes = 1e6;
+  wire::Work work;
+  MakeBlind(Product("").catalog(), work);
+  Packer packer;
+  std::vector<size_t> unread(hosts.size());
+  for (int request = 1; request <= 900; ++request) {
+    const Match match = packer.Match(now_, pools_.views(), Product(""), work, FromMillis(100)).value();
+    pools_.View(hosts[match.host]).Charge(now_, match.cost, match.baseline_cost);
+    pools_.View(hosts[match.host]).NoteUnread(now_, ++unread[match.host]);
+    if (request == 30) {
+      EXPECT_EQ(std::ranges::max(unread), 30);
+    }
+  }
+  EXPECT_LE(std::ranges::max(unread), 301);
+}
 
 TEST_F(MatchersPools, SendWorkOnlyWhereItsProductIsAndFollowAHostThatLoadsIt) {
   const Pools::HostId first = Join({});

@@ -11,6 +11,9 @@ namespace {
 // A host below this speed against its pool is ailing, and may be slower still than it knows.
 constexpr float kAiling = 0.5F;
 constexpr float kUsableTime = 0.95F;
+// What a request takes of a host's own thread. So few as this are worth that, since they share a write.
+constexpr Duration kTimeToRead{15};
+constexpr size_t kFewUnread = 32;
 
 }  // namespace
 
@@ -43,6 +46,11 @@ bool HostView::FitsBaseline(Time now, Compute cost, Duration time_left) const {
 void HostView::Charge(Time now, Compute cost, Compute baseline_cost) {
   free_at = std::max(free_at, now) + FromMillis(cost.amount / rate);
   baselines_done_at = std::max(baselines_done_at, now) + FromMillis(baseline_cost.amount / rate);
+}
+
+void HostView::NoteUnread(Time now, size_t requests) {
+  flooded = requests > kFewUnread;
+  if (flooded) free_at = std::max(free_at, now + kTimeToRead * static_cast<int64_t>(requests - kFewUnread));
 }
 
 }  // namespace tariff

@@ -36,6 +36,8 @@ struct HostView {
   bool leaving = false;
   // Whether it may be given a request's later stages, and if it is usable, asked to hand one off.
   bool resumes = false;
+  // It has so many requests unread that its own thread, and not only its lanes, would keep another waiting.
+  bool flooded = false;
 
   // The dearest work that it could finish in time, on a host of speed 1. Its backlog gives way to work that
   // is worth more.
@@ -43,6 +45,8 @@ struct HostView {
   // `cost` is on a host of speed 1.
   bool FitsBaseline(Time now, Compute cost, Duration time_left) const;
   void Charge(Time now, Compute cost, Compute baseline_cost);
+  // After Charge. However little lane time they take, it is not free until it has read them.
+  void NoteUnread(Time now, size_t requests);
   float BacklogMs(Time now) const { return Millis(std::max(free_at - now, Duration::zero())); }
   float BaselineWaitMs(Time now) const { return Millis(std::max(baselines_done_at - now, Duration::zero())); }
 };

@@ -151,6 +151,7 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
       FromMillis(Sane(load.overdrawn(), 1) * Millis(std::min(snapshot_->deadline() / 2, kDebtRepaid)));
   host.Charge(now, {Sane(load.backlog_ms(), 1e6F)}, {Sane(load.baseline_ms(), 1e6F)});
   host.Charge(now, member.unread.cost(), member.unread.baseline_cost());
+  host.NoteUnread(now, member.unread.size());
 }
 
 void Roster::Charge(Time now, const Match& match, const Pipeline& pipeline, uint64_t ticket) {
@@ -158,6 +159,7 @@ void Roster::Charge(Time now, const Match& match, const Pipeline& pipeline, uint
   At(place).unread.Add(ticket, match.cost, match.baseline_cost);
   baselines_.Add(now, match.baseline_cost);
   market_.Charge(now, match, pipeline);
+  View(place).NoteUnread(now, At(place).unread.size());
 }
 
 void Roster::Refund(Time now, LinkId link, uint64_t ticket, Compute cost, Compute baseline_cost) {

@@ -51,7 +51,7 @@ std::optional<Match> Packer::Match(Time now, std::span<const PoolView> pools, co
     const HostView& host = pools[pool_].hosts[host_];
     const Compute cost = costs[kBaseline] / host.speed;
     const Duration most = std::min(Rhythm::For(product.pipeline->deadline()).patience, time_left / 4);
-    if (host.FitsBaseline(now, costs[kBaseline], most))
+    if (!host.flooded && host.FitsBaseline(now, costs[kBaseline], most))
       return tariff::Match{pool_, host_, kBaseline, cost, cost, Price{}, true};
   }
   const std::optional<tariff::Match> next = MatchAtDepth(now, pools, product, work, time_left, kBaseline);

@@ -27,6 +27,7 @@ class UnreadWork {
     *work = {ticket, {}, {}};
   }
 
+  size_t size() const { return works_.size(); }
   Compute cost() const { return {static_cast<float>(std::max(cost_ms_, 0.0))}; }
   Compute baseline_cost() const { return {static_cast<float>(std::max(baseline_ms_, 0.0))}; }
 

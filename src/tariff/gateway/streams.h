@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "tariff/gateway/shed_share.h"
-#include "tariff/gateway/tagged_calls.h"
 #include "tariff/mesh/link_map.h"
+#include "tariff/mesh/tagged_calls.h"
 #include "tariff/mesh/upstream.h"
 
 namespace tariff {

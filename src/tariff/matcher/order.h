@@ -17,6 +17,8 @@ struct Order : OpenRequest {
   Duration margin{};
   // Of its earlier casualties, those that its gateway has yet to hear of.
   uint32_t twins_casualties = 0;
+  // A cancel can find it. That is not so if it was turned away at once.
+  bool listed = false;
   bool may_bounce = false;
   // Its tenant's share keeps it to the baseline.
   bool over_share = false;

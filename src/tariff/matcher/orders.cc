@@ -109,7 +109,8 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
     Forward(now, order, std::move(reply));
     return nullptr;
   }
-  ids_[{order.gateway, order.gateway_id}] = order.id;
+  ids_.try_emplace(order.gateway, dispatcher_.requests()).first->second.Add(order.gateway_id, order.id);
+  order.listed = true;
   order.message = std::move(message);
   order.message.mutable_work()->set_id(order.id);
   order.message.mutable_work()->clear_resume();
@@ -287,9 +288,13 @@ void Orders::Deliver(Time now, Order& order, Peer& host) {
 }
 
 void Orders::OnCancel(Time now, Peer& gateway, uint64_t id) {
-  const auto found = ids_.extract({gateway.link, id});
-  if (!found) return;
-  auto& order = static_cast<Order&>(*dispatcher_.requests().Find(found.mapped()));
+  const auto ids = ids_.find(gateway.link);
+  if (ids == ids_.end()) return;
+  for (const uint64_t order : ids->second.With(id)) Withdraw(now, gateway, order);
+}
+
+void Orders::Withdraw(Time now, Peer& gateway, uint64_t id) {
+  auto& order = static_cast<Order&>(*dispatcher_.requests().Find(id));
   if (!order.replied) gateway.pulser.Paid();
   if (books_.OnCancel(now, order) && !order.attempts.empty()) {
     const Match& match = order.trade.match;
@@ -297,16 +302,15 @@ void Orders::OnCancel(Time now, Peer& gateway, uint64_t id) {
                    order.answered() ? Compute{} : match.baseline_cost);
   }
   ReturnDeposit(order);
-  dispatcher_.Close(order);
+  const std::unique_ptr<OpenRequest> closed = dispatcher_.Close(order);
+  ids_.at(gateway.link).Remove(order.gateway_id, id);
 }
 
 void Orders::OnGatewayGone(Time now, Peer& gateway) {
-  std::vector<uint64_t> ids;
-  for (const auto& [from, id] : ids_) {
-    if (from.first == gateway.link) ids.push_back(from.second);
-  }
-  std::ranges::sort(ids);
-  for (const uint64_t id : ids) OnCancel(now, gateway, id);
+  const auto ids = ids_.find(gateway.link);
+  if (ids == ids_.end()) return;
+  for (const uint64_t id : ids->second.All()) Withdraw(now, gateway, id);
+  ids_.erase(ids);
 }
 
 void Orders::OnBeat(Time now, Peer& peer) {
@@ -427,10 +431,8 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
 void Orders::Forward(Time now, Order& order, wire::Message&& message) {
   wire::Reply& reply = *message.mutable_reply();
   if (!reply.provisional()) ReturnDeposit(order);
-  if (const auto found = ids_.find({order.gateway, order.gateway_id});
-      !reply.provisional() && found != ids_.end() && found->second == order.id) {
-    ids_.erase(found);
-  }
+  if (!reply.provisional() && std::exchange(order.listed, false))
+    ids_.at(order.gateway).Remove(order.gateway_id, order.id);
   Peer* gateway = mesh_.FindPeer(order.gateway);
   if (gateway == nullptr) return;
   if (!std::exchange(order.replied, true)) gateway->pulser.Paid();

@@ -16,6 +16,7 @@
 #include "tariff/matcher/tenant_shares.h"
 #include "tariff/matcher/warm_hosts.h"
 #include "tariff/mesh/dispatcher.h"
+#include "tariff/mesh/tagged_calls.h"
 
 namespace tariff {
 
@@ -105,6 +106,7 @@ class Orders final : private Dispatcher::Hop {
   void Follow(Time now, Peer& host, wire::Message&& message);
   // Charges the order's tenant for its trade, and sends the work.
   void Deliver(Time now, Order& order, Peer& host);
+  void Withdraw(Time now, Peer& gateway, uint64_t id);
   // A caller's copy through another gateway does not know of them.
   uint32_t CasualtiesOfTwin(uint64_t key) const;
   void ReturnDeposit(Order& order);
@@ -127,7 +129,7 @@ class Orders final : private Dispatcher::Hop {
   Queues queues_;
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kHosts};
   // By the gateway's link and its id for the work.
-  absl::flat_hash_map<std::pair<LinkId, uint64_t>, uint64_t> ids_;
+  LinkMap<TaggedCalls> ids_;
   // By key, the orders that two hosts have left unanswered.
   absl::flat_hash_map<uint64_t, uint64_t> suspects_;
   Laggards laggards_;

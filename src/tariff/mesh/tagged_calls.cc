@@ -1,4 +1,4 @@
-#include "tariff/gateway/tagged_calls.h"
+#include "tariff/mesh/tagged_calls.h"
 
 #include <algorithm>
 

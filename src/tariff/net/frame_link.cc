@@ -9,6 +9,7 @@
 #include "tariff/net/long_answers.h"
 #include "tariff/net/payload_cipher.h"
 #include "tariff/net/state_frames.h"
+#include "tariff/net/unread_items.h"
 #include "tariff/wire/notice.pb.h"
 
 namespace tariff {
@@ -92,7 +93,7 @@ class FrameLink final : public Link, Stream::Handler {
  private:
   // A stream that holds too much is closed, which would end every request on it.
   bool Overflows(const wire::Reply& reply) const {
-    const size_t bytes = reply.answer().payload().size() + sizeof(uint64_t) * reply.answer().items_size();
+    const size_t bytes = reply.answer().payload().size() + ItemBytes(reply.answer());
     return bytes >= kLargeAnswerBytes &&
            stream_->Unsent() + long_answers_.bytes() + bytes > kMaxUnsentBytes - kMaxFrameBytes;
   }
@@ -170,7 +171,8 @@ class FrameLink final : public Link, Stream::Handler {
     if (type != kMessageFrame && type != kAfterPartsFrame)
       return OnEnd(now, absl::StrCat("unknown frame type ", int{type}));
     wire::Message message;
-    if (!ParseIntoSpares(body, message)) return OnEnd(now, "malformed message");
+    if (!ParseAroundItems(body, message) && !ParseIntoSpares(body, message))
+      return OnEnd(now, "malformed message");
     if (type == kAfterPartsFrame && !parts_.empty()) {
       if (!message.reply().has_answer()) return OnEnd(now, "parts without an answer");
       message.mutable_reply()->mutable_answer()->set_payload(std::exchange(parts_, {}));

@@ -15,7 +15,8 @@ struct Outcome {
 };
 
 // A second of Poisson arrivals at a loop whose turns take no time.
-Outcome Play(Turns& turns, Time start, double messages_a_second, Duration time_left, int sockets = 100) {
+Outcome Play(Turns& turns, Time start, double messages_a_second, Duration time_left, int sockets = 100,
+             Duration period = kPeriod) {
   std::mt19937 random(1);
   std::exponential_distribution gap(messages_a_second);
   Outcome outcome;
@@ -25,7 +26,7 @@ Outcome Play(Turns& turns, Time start, double messages_a_second, Duration time_l
     for (; arrival <= now; arrival += FromSeconds(gap(random))) turns.CountMessage();
     turns.CountRequest(time_left);
     turns.CountReads(sockets);
-    turns.Take(now, kPeriod);
+    turns.Take(now, period);
   }
   return outcome;
 }
@@ -92,6 +93,15 @@ TEST_F(TurnsTest, RequestsWithTimeToSpareWaitUnlessTheLoopIsQuiet) {
   EXPECT_LE(leisurely.longest_wait, kPeriod);
   EXPECT_NEAR(Settled(4000, 165).turns, 500, 10);
   EXPECT_EQ(Settled(600, 175).longest_wait, Duration::zero());
+}
+
+TEST_F(TurnsTest, RequestsWithHalfOfAShortDeadlineLeftAreNotHurried) {
+  const auto turns = [&](double time_left_ms) {
+    return Play(turns_, start_ += FromSeconds(1.01), 8000, FromMillis(time_left_ms), 4, FromMillis(1)).turns;
+  };
+  turns(25);
+  EXPECT_NEAR(turns(25), 1000, 30);
+  EXPECT_GT(turns(5), 3000);
 }
 
 TEST_F(TurnsTest, OneHurriedRequestShortensTheVeryNextWait) {

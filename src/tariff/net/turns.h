@@ -25,6 +25,10 @@ class Turns {
   // A request spares each of its waits this part of the time that it has beyond the reserve.
   static constexpr int kSlackParts = 70;
   static constexpr Duration kReserve = std::chrono::milliseconds(25);
+  // At a short deadline that would be nothing. But a request that still has half of its deadline, which is so
+  // many periods, can spare ten times what a turn costs.
+  static constexpr int kUnhurriedPeriods = 22;
+  static constexpr Duration kShortGap = std::chrono::milliseconds(1);
 
   // With so many messages, and so many more for each socket that it reads, a turn's own cost is a small part
   // of the whole: about 100 us, and 20 for a socket, against 2 or 3 for a message.
@@ -69,8 +73,7 @@ class Turns {
     ++turns_;
     const double share = std::clamp(load_ / kFullLoad, kLeastShare, 1.0);
     const auto needed = std::chrono::duration_cast<Duration>(period * share);
-    const Duration slack = std::max(std::min(least_left_, least_left_before_), kReserve) - kReserve;
-    gap_ = load_ < kQuietLoad ? needed : std::max(needed, std::min(slack / kSlackParts, period));
+    gap_ = load_ < kQuietLoad ? needed : std::max(needed, Spared(period));
     const double shortage = std::clamp((core_waits_ - kAmpleCores) / (kScarceCores - kAmpleCores), 0.0, 1.0);
     const double thrifty =
         std::min(Seconds(std::min(2 * period, kLongestGap)) * shortage, kThinTurn / std::max(load_, 1.0));
@@ -92,6 +95,14 @@ class Turns {
   // A shortage counts within a few tenths of a second, and is forgotten in two seconds.
   static constexpr double kWaitsRise = 0.25;
   static constexpr double kWaitsFall = 0.05;
+
+  Duration Spared(Duration period) const {
+    const Duration left = std::min(least_left_, least_left_before_);
+    const double unhurried =
+        std::clamp(Seconds(left) / Seconds(std::max(kUnhurriedPeriods * period, kShortGap)), 0.0, 1.0);
+    return std::max(std::min((std::max(left, kReserve) - kReserve) / kSlackParts, period),
+                    FromSeconds(Seconds(std::min(period, kShortGap)) * unhurried));
+  }
 
   double core_waits_ = 0;
   Time next_at_ = kLongAgo;

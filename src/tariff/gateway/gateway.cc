@@ -90,7 +90,7 @@ class Gateway final : public RouterRole {
     reports_.OnGone(link);
   }
   void OnVersion(Time now) override;
-  bool CanWait(const Peer& peer) const override { return GetsPlansElsewhere(peer); }
+  bool CanWait(const Peer& peer) const override { return wide() && peer.beat.reaches_control(); }
   Duration WishedPeriod(Time now, const Peer& peer) const override;
   void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
     beat.set_reaches_control(ReachesControl(now));

@@ -98,7 +98,7 @@ class Matcher final : public MatcherRole {
   }
   bool CanWait(const Peer& peer) const override {
     if (peer.Is(wire::Hello::HOST)) return peer.offered >= matters_;
-    return peer.Is(wire::Hello::GATEWAY) && GetsPlansElsewhere(peer);
+    return peer.Is(wire::Hello::GATEWAY) && wide() && peer.beat.reaches_control();
   }
   Duration WishedPeriod(Time /*now*/, const Peer& peer) const override {
     return kBeatPeriod * (peer.Is(wire::Hello::GATEWAY) ? 1 + gateways_ / kGatewaysAPeriod : 1);

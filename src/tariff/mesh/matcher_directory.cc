@@ -42,12 +42,14 @@ void MatcherDirectory::OnLists(const Peer& peer, const wire::MatcherLists& lists
   if (!from_above && !(IsRouter(mesh_.self()) && IsRouter(peer.hello))) return;
   if (lists.asks()) return Tell(peer, /*only_changed=*/false);
   for (const wire::MatcherLists::Region& list : lists.regions()) {
-    std::vector<Member> members;
-    for (const auto& matcher : list.matchers()) members.push_back({matcher.name(), matcher.address()});
     Region& region = regions_[list.name()];
-    Source source = Add(region, members, list.complete());
     // A neighbour answers only once, so its word keeps nobody listed.
-    if (from_above) region.sources[peer.link] = std::move(source);
+    Source neighbour;
+    Source& source = from_above ? region.sources[peer.link] : neighbour;
+    if (!list.amends()) source.names.clear();
+    source.complete = list.complete();
+    for (const auto& matcher : list.matchers()) Add(region, source, {matcher.name(), matcher.address()});
+    for (const std::string& name : list.gone()) source.names.erase(name);
     Prune(region);
     told_ = true;
   }
@@ -57,19 +59,15 @@ void MatcherDirectory::OnLists(const Peer& peer, const wire::MatcherLists& lists
 void MatcherDirectory::OnOwnList(const std::string& region, const std::vector<Member>& members,
                                  bool complete) {
   Region& known = regions_[region];
-  known.sources[LinkId{}] = Add(known, members, complete);
+  Source& source = known.sources[LinkId{}] = {{}, complete};
+  for (const Member& member : members) Add(known, source, member);
   Prune(known);
   PassOn();
 }
 
-MatcherDirectory::Source MatcherDirectory::Add(Region& region, const std::vector<Member>& members,
-                                               bool complete) {
-  Source source{{}, complete};
-  for (const Member& member : members) {
-    source.names.insert(member.name);
-    region.changed |= std::exchange(region.members[member.name], member) != member;
-  }
-  return source;
+void MatcherDirectory::Add(Region& region, Source& source, const Member& member) {
+  source.names.insert(member.name);
+  if (std::exchange(region.members[member.name], member) != member) region.amended.insert(member.name);
 }
 
 void MatcherDirectory::Prune(Region& region) {
@@ -83,9 +81,13 @@ void MatcherDirectory::Prune(Region& region) {
       return peer->Is(wire::Hello::MATCHER) && peer->hello.name() == member.first &&
              !(mesh_.snapshot() && mesh_.snapshot()->IsDrained(peer->hello.cell()));
     };
-    return std::ranges::none_of(region.sources, lists) && std::ranges::none_of(mesh_.peers(), is_it);
+    const bool gone =
+        std::ranges::none_of(region.sources, lists) && std::ranges::none_of(mesh_.peers(), is_it);
+    if (gone) region.amended.insert(member.first);
+    return gone;
   };
-  region.changed |= complete && std::erase_if(region.members, is_gone) > 0;
+  if (complete) std::erase_if(region.members, is_gone);
+  region.changed |= !region.amended.empty();
 }
 
 void MatcherDirectory::PassOn() {
@@ -94,7 +96,10 @@ void MatcherDirectory::PassOn() {
   for (const Peer* peer : mesh_.peers()) {
     if (PassesLists(mesh_.self().kind(), peer->hello.kind())) Tell(*peer, /*only_changed=*/true);
   }
-  for (auto& [name, region] : regions_) region.changed = false;
+  for (auto& [name, region] : regions_) {
+    region.changed = false;
+    region.amended.clear();
+  }
 }
 
 void MatcherDirectory::Tell(const Peer& peer, bool only_changed) {
@@ -105,10 +110,19 @@ void MatcherDirectory::Tell(const Peer& peer, bool only_changed) {
     wire::MatcherLists::Region& list = *message.mutable_matcher_lists()->add_regions();
     list.set_name(name);
     list.set_complete(region.complete);
-    for (const auto& [key, member] : region.members) {
+    list.set_amends(only_changed);
+    const auto add = [&list](const Member& member) {
       wire::MatcherLists::Matcher& matcher = *list.add_matchers();
       matcher.set_name(member.name);
       matcher.set_address(member.address);
+    };
+    if (!only_changed) {
+      for (const auto& [key, member] : region.members) add(member);
+      continue;
+    }
+    for (const std::string& key : region.amended) {
+      const auto member = region.members.find(key);
+      member != region.members.end() ? add(member->second) : list.add_gone(key);
     }
   }
   if (message.has_matcher_lists()) mesh_.Send(peer, std::move(message));

@@ -11,7 +11,8 @@
 namespace tariff {
 
 // Each region's matchers, as one node has been told. Lists go down from coordinators to relays and routers,
-// and from all but gateways to hosts, when a link opens and when they change. So a calm fleet sends none.
+// and from all but gateways to hosts, when a link opens. After that only their changes do, so a calm fleet
+// sends none.
 //
 // A matcher is forgotten only while some source has a complete list, no source lists it, and it has no link
 // here. A node that is cut off thus keeps its last list, and a source that has just restarted removes nobody.
@@ -42,12 +43,12 @@ class MatcherDirectory {
     std::map<LinkId, Source> sources;
     // Some source is.
     bool complete = false;
-    // Since it was last passed on.
+    // Since it was last passed on: whether anything has changed, and which members.
     bool changed = false;
+    std::set<std::string> amended;
   };
 
-  // Adds the members, and returns what their source has said.
-  static Source Add(Region& region, const std::vector<membership::Member>& members, bool complete);
+  static void Add(Region& region, Source& source, const membership::Member& member);
   void Prune(Region& region);
   void PassOn();
   void Tell(const Peer& peer, bool only_changed);

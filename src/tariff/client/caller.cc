@@ -9,6 +9,7 @@
 #include "tariff/client/thread_links.h"
 #include "tariff/mesh/dialer.h"
 #include "tariff/mesh/dispatcher.h"
+#include "tariff/mesh/far_links.h"
 #include "tariff/mesh/value_ranks.h"
 
 namespace tariff {
@@ -461,13 +462,22 @@ void CallerRole::PingAll(Time now) {
   told != nullptr ? own_refusals_.Tell(*news.mutable_call()) : own_refusals_.OnNobodyToTell();
   std::vector<LinkId> dead;
   Duration shortest = Duration::max();
+  const int regions = static_cast<int>(directories_.size());
+  const Duration near = regions > kNearRegions + 1 ? gateways_.NearTrip() : Duration::max();
   for (const auto& gateway : gateways_.all()) {
     if (gateway->usable()) shortest = std::min(shortest, gateway->way());
-    if (now - gateway->heard_at > kDeadAfter) {
+    if (now - gateway->heard_at > DeadAfter(gateway->beat_period)) {
       dead.push_back(gateway->link);
-    } else {
-      Ping(now, gateway->link, gateway.get() == told ? news : wire::Message());
+      continue;
     }
+    const bool far = gateway->heard() && gateway->round_trip() > near &&
+                     gateway->sent == gateway->sent_by_ping && gateway.get() != told;
+    const Duration period = far ? FarBeatPeriod(regions) : kBeatPeriod;
+    // It falls only once the gateway has had time to answer.
+    if (far || now - gateway->heard_at <= period) gateway->beat_period = period;
+    if (far && now < gateway->pinged_at + period - kBeatPeriod / 2) continue;
+    std::tie(gateway->pinged_at, gateway->sent_by_ping) = std::pair(now, gateway->sent);
+    Ping(now, gateway->link, gateway.get() == told ? news : wire::Message());
   }
   if (shortest != Duration::max()) hand_over_.OnShortestWay(shortest);
   for (const LinkId link : dead) {

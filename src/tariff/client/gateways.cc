@@ -1,8 +1,11 @@
 #include "tariff/client/gateways.h"
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 #include <utility>
+
+#include "tariff/mesh/far_links.h"
 
 namespace tariff {
 namespace {
@@ -16,6 +19,8 @@ constexpr Duration kLastingRoom = FromMillis(1000);
 constexpr Duration kSpillRises = FromMillis(100);
 constexpr Duration kSpillFalls = std::chrono::seconds(10);
 constexpr double kMostSpillStep = 0.1;
+// With so many in a write, its own cost is a small part of theirs.
+constexpr int kLongestRun = 32;
 
 }  // namespace
 
@@ -83,6 +88,20 @@ const Gateways::Gateway* Gateways::NearestHeard(Time since) const {
   return first;
 }
 
+Duration Gateways::NearTrip() const {
+  std::map<int, Duration> by_region;
+  for (const auto& gateway : all_) {
+    if (!gateway->usable() || gateway->crowded) continue;
+    Duration& trip = by_region[gateway->region];
+    trip = std::max(trip, gateway->way());
+  }
+  std::vector<Duration> trips;
+  trips.reserve(by_region.size());
+  for (const auto& [region, trip] : by_region) trips.push_back(trip);
+  std::ranges::sort(trips);
+  return std::ssize(trips) < kNearRegions ? Duration::max() : trips[kNearRegions - 1];
+}
+
 bool Gateways::Spills(Time now, const Gateway& gateway, Duration time_left) {
   if (gateway.room == Duration::zero() || gateway.round_trip() + gateway.room <= time_left) return false;
   const double elapsed = Seconds(now - std::exchange(spill_at_, now));
@@ -91,11 +110,15 @@ bool Gateways::Spills(Time now, const Gateway& gateway, Duration time_left) {
   return gateway.crowded || (spill_ > 0 && random_.Uniform() < spill_);
 }
 
-Gateways::Gateway* Gateways::Next(Time now, Duration time_left, const Rhythm& rhythm) {
+Gateways::Gateway* Gateways::Next(Time now, Duration time_left, const Rhythm& rhythm,
+                                  const Network& network) {
   if (now >= survey_at_) Survey(now, rhythm);
   if (nearest_.empty()) return nullptr;
+  run_ = run_ < kLongestRun && network.Writing(last_) ? run_ + 1 : 1;
+  if (run_ > 1) --turn_;
   const auto& process = nearest_[turn_ % nearest_.size()];
   Gateway* next = process[turn_++ / nearest_.size() % process.size()];
+  last_ = next->link;
   if (Spills(now, *next, time_left)) {
     Gateway* roomy = Best(now, time_left, rhythm, [&](const Gateway& other) {
       // A sibling that states room has only not heard yet.

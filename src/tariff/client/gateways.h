@@ -23,6 +23,9 @@ class Gateways {
     float shed_share = 0;
     bool opening = false;
     Backlog backlog;
+    // When it was last pinged in its turn, and what `sent` was then.
+    Time pinged_at = kLongAgo;
+    uint64_t sent_by_ping = 0;
     // Whether its nearest cells are crowded, when they last were, and what `room_ms` then said.
     bool crowded = false;
     Duration room{};
@@ -66,8 +69,11 @@ class Gateways {
   void Invalidate() { survey_at_ = kLongAgo; }
 
   // Takes turns among the nearest region's gateways. Null if the turn is an outlier's. A request that would
-  // find no room in reach from there goes straight to where there is some.
-  Gateway* Next(Time now, Duration time_left, const Rhythm& rhythm);
+  // find no room in reach from there goes straight to where there is some. Requests that can share a write
+  // share a turn.
+  Gateway* Next(Time now, Duration time_left, const Rhythm& rhythm, const Network& network);
+  // The round trip beyond which a gateway is not in one of the kNearRegions.
+  Duration NearTrip() const;
   // The one with the best score, among those whose way is shorter than `time_left`. One that is still opening
   // comes last. May be null.
   Gateway* Best(Time now, Duration time_left, const Rhythm& rhythm, Filter eligible);
@@ -90,6 +96,9 @@ class Gateways {
   double spill_ = 0;
   Time spill_at_ = kLongAgo;
   uint64_t turn_;
+  // Whose turn it was last, and how many requests it got.
+  LinkId last_{};
+  int run_ = 0;
   Random random_;
 };
 

@@ -13,6 +13,7 @@ void Calls::Adopt(const SnapshotPtr& snapshot) {
   standings_.Adopt(snapshot->policy());
   if (!moves.any()) return;
   moves.Carry(pressures_);
+  moves.Carry(used_until_);
   parts_.tally.Follow(moves);
   dispatcher_.requests().ForEach([&](OpenRequest& request) {
     int& region = static_cast<Inquiry&>(request).region;
@@ -171,6 +172,7 @@ bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
       (cells(now).AnyRoom({time_left, rhythm, cells(now).HoldersOf(call.product)}, untried) ||
        (matcher.round_trip() < rhythm.pulse && MayBounceToCaller(now, call)));
   call.region = matcher.region;
+  used_until_.at(matcher.region) = now + kInUseFor;
   if (call.attempts.empty()) parts_.tally.OnRouted(matcher.region);
   wire::Work& work = *call.message.mutable_work();
   work.set_retry(work.retry() || !call.attempts.empty());

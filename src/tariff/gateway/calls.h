@@ -88,10 +88,14 @@ class Calls final : private Dispatcher::Hop {
   const Pressure& pressure(int region) const { return pressures_.at(region); }
   // The share of requests that no region has the processor time for.
   float Shed(Time now);
+  // Whether it has lately sent work there.
+  bool Uses(Time now, int region) const { return now < used_until_.at(region); }
   Usage& usage() { return usage_; }
   const Usage& usage() const { return usage_; }
 
  private:
+  static constexpr Duration kInUseFor = std::chrono::seconds(3);
+
   Upstream* Choose(Time now, OpenRequest& request) override;
   bool Send(Time now, OpenRequest& request, Upstream& to) override;
   void Cancel(const OpenRequest& request, const Upstream& at) override {

@@ -1,5 +1,7 @@
 #include "tariff/gateway/gateway.h"
 
+#include <bit>
+
 #include "tariff/gateway/calls.h"
 #include "tariff/gateway/estimators.h"
 #include "tariff/gateway/process.h"
@@ -7,6 +9,7 @@
 #include "tariff/gateway/siblings.h"
 #include "tariff/mesh/candidates.h"
 #include "tariff/mesh/cause.h"
+#include "tariff/mesh/far_links.h"
 #include "tariff/mesh/router_role.h"
 #include "tariff/mesh/spares.h"
 
@@ -148,15 +151,16 @@ void Gateway::OnVersion(Time now) {
   Relink(now);
 }
 
-// A cell that is a deadline away gets no request. All such regions together cost no more than a near one.
-Duration Gateway::WishedPeriod(Time /*now*/, const Peer& peer) const {
-  if (!cells_.Feeds(peer)) return kUnfedBeatPeriod;
-  const bool beyond_reach = wide() && home_ && peer.Is(wire::Hello::MATCHER) &&
-                            peer.clock.round_trip().known() &&
-                            peer.region < snapshot()->policy().regions_size() &&
-                            std::min(peer.round_trip(), snapshot()->RoundTrip(*home_, peer.region)) >=
-                                snapshot()->longest_deadline();
-  return kBeatPeriod * (beyond_reach ? snapshot()->policy().regions_size() - 1 : 1);
+Duration Gateway::WishedPeriod(Time now, const Peer& peer) const {
+  const Duration near = cells_.Feeds(peer) ? kBeatPeriod : kUnfedBeatPeriod;
+  if (!wide() || !home_ || !peer.Is(wire::Hello::MATCHER) || !peer.clock.round_trip().known()) return near;
+  const int regions = snapshot()->policy().regions_size();
+  if (peer.region >= regions || peer.region == *home_) return near;
+  const Duration trip = std::min(peer.round_trip(), snapshot()->RoundTrip(*home_, peer.region));
+  const RegionSet nearer = cells_.Within(trip) & ~(RegionSet{1} << peer.region);
+  const bool spare =
+      std::popcount(nearer) >= kNearRegions && !calls_.Uses(now, peer.region) && !cells_.Strained(now);
+  return spare || trip >= snapshot()->longest_deadline() ? std::max(FarBeatPeriod(regions), near) : near;
 }
 
 // It follows one coordinator, unless another knows of more gateways: one that is cut off from some knows

@@ -21,6 +21,8 @@ namespace {
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
 // Links look again at whom they trust after one to three of these, so that they do not all end together.
 constexpr Duration kTrustPeriod = std::chrono::seconds(1);
+// Every node wakes this often anyway.
+constexpr Duration kTrustSlack = std::chrono::milliseconds(500);
 constexpr std::string_view kReno = "reno";
 constexpr uint32_t kInput = EPOLLIN | EPOLLRDHUP;
 constexpr size_t kReadBytes = 64 << 10;
@@ -319,7 +321,7 @@ class TcpStream final : public Stream {
 
   void CheckTrustLater(Time now) {
     const size_t spread = absl::Hash<std::pair<void*, int64_t>>()({this, Stamp(now)});
-    trust_.Set(now + kTrustPeriod + Duration(spread % (2 * kTrustPeriod.count())));
+    trust_.Set(now + kTrustPeriod + Duration(spread % (2 * kTrustPeriod - kTrustSlack).count()), kTrustSlack);
   }
 
   void CheckTrust(Time now) {

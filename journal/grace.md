@@ -46,6 +46,13 @@ That gain was not measured apart.
 The worst runs had a third cause. After 200 ms of natural stalls, one caller refused every request for a further second: 25,502 in that run, and 5,611 in another. For a second after a gateway has shed,
 the library sends it no request that has lost a quarter of its time, and it counted its own margin as lost. We had first blamed the pressure's slow fall, but hardly any work was marked as without depth.
 
+With all three mended, we could compare only on a machine that had about 5% of its time stolen. The later build has many other changes too. Three more runs of it in that hour refused 1,893 to 32,159, with one late.
+
+| `fast_cards_20ms`, in turn | refused | late | share |
+| --- | --- | --- | --- |
+| before | 108,129; 90,256 | 0; 44 | 0.28; 0.11 |
+| after | 8,242; 10,846 | 6; 126 | 0.70; 0.66 |
+
 ## What is left
 
 A request in its grace is late if its caller stalls just then. Three runs on a noisy machine had 2, 28 and 42 late responses that the checker did not excuse. In the two that were traced,

@@ -1,6 +1,4 @@
 // A policy that lists cells, and nodes that are started with only a cell's name.
-#include <gtest/gtest-spi.h>
-
 #include "failures/reshaping.h"
 #include "tariff/economy/random.h"
 
@@ -14,9 +12,9 @@ const std::string kTwoCellsEach = "cell_hosts = 3" + std::string(R"(
     regions.north = { hosts = { gen2 = 6 }, rate = 200 })");
 constexpr double kBudget = 7;
 
-sim::Options Listed() {
+sim::Options Listed(double budget = kBudget) {
   sim::Options options =
-      WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(kBudget); });
+      WithFirstPolicy([budget](wire::Policy& policy) { policy.set_fleet_budget_lanes(budget); });
   options.parts.needs_cells = true;
   options.parts.matcher = [](MatcherConfig config, Network& network) {
     config.region = config.name = "";
@@ -50,10 +48,23 @@ TEST(ListedCells, OneThatIsDrainedTakesItsHostsOutAndNoOthers) {
     int others = 0;
     for (const NodeId host : trial.cell(drained).hosts) EXPECT_EQ(trial.Answers(host, 5200ms, 12s), 0);
     for (const NodeId host : trial.cell(1 - drained).hosts) others += trial.Answers(host, 9s, 12s);
-    if (drained == 0) EXPECT_GT(others, 300);
-    // A known bug. This cell has both the matcher that feeds the region and its standby.
-    if (drained == 1) EXPECT_NONFATAL_FAILURE(EXPECT_GT(others, 300), "others");
-    EXPECT_GT(others, 0);
+    EXPECT_GT(others, 300);
+    EXPECT_EQ(trial.Unanswered(2s), 0);
+  }
+}
+
+// That cell has both the working matcher and its standby. Lists drop nobody in their first 10 s.
+TEST(ListedCells, ALoneRegionServesWhileItsHostsLeaveDrainedMatchers) {
+  for (const Duration at : {4s, 13s}) {
+    SCOPED_TRACE(Seconds(at));
+    Reshaping trial(Script(at + 10s, "cell_hosts = 3\nregions.east = { hosts = { gen2 = 6 }, rate = 200 }"),
+                    Listed(kBudget / 3));
+    trial.Until(at);
+    trial.Edit([&](wire::Policy& policy) { policy.add_drained(trial.cell(1).name); });
+    trial.Finish();
+    for (const NodeId matcher : trial.cell(1).matchers)
+      EXPECT_EQ(trial.Metric(matcher, "tariff_matcher_attached_hosts"), 0);
+    EXPECT_LE(trial.MostLanes(2s, at + 10s), 1.05 * kBudget / 3);
     EXPECT_EQ(trial.Unanswered(2s), 0);
   }
 }

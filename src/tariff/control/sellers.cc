@@ -160,9 +160,8 @@ void CountSellers(Time now, const Snapshot& snapshot, std::span<const wire::Cell
   std::vector<Tallies> regions(policy.regions_size());
   for (const wire::CellReport* report : matchers) {
     const std::optional<int> region = snapshot.FindRegion(report->region());
-    if (!region || !report->serving() || snapshot.IsDrained(report->region()) ||
-        snapshot.IsDrained(report->cell()))
-      continue;
+    // A matcher whose label is drained feeds hosts of other labels until they have moved.
+    if (!region || !report->serving() || snapshot.IsDrained(report->region())) continue;
     for (const wire::CellReport::Pool& hosts : report->pools())
       CountClass(snapshot, *report, hosts, pools, regions[*region]);
   }

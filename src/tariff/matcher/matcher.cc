@@ -437,7 +437,9 @@ void Matcher::SendReport(Time now, Duration unless_within) {
   report.set_matcher(self().name());
   report.set_region(self().region());
   report.set_address(self().address());
-  report.set_leaving(leaving());
+  // Gateways drop a drained matcher as soon as it is unlisted, so that waits until its hosts have moved.
+  const bool feeds = hosts_.attached() > 0 && roster_.usable() > 0;
+  report.set_leaving(told_to_stop_at_ != kNever || (label_drained_ && !feeds));
   report.set_version(Number(version()));
   report.set_serving(serving_ || (budget_->trusted() && drain_at_ == kNever && roster_.AwaitsAllowance()));
   reported_serving_ = report.serving();

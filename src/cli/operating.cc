@@ -10,6 +10,7 @@
 #include "absl/time/clock.h"
 #include "cli/commands.h"
 #include "tariff/admin/change.h"
+#include "tariff/admin/lost_hosts.h"
 #include "tariff/admin/nodes.h"
 #include "tariff/admin/outages.h"
 #include "tariff/admin/product_change.h"
@@ -91,10 +92,11 @@ absl::Status DryRun(const wire::ChangeRequest& request, const Snapshot& current,
   return absl::OkStatus();
 }
 
-// A cut only draws a warning, since it may be an emergency.
-absl::Status ForeseeRefusals(const Operator& fleet, const wire::ChangeRequest& request,
-                             const Snapshot& current, const Operator::Present& present, bool force) {
-  const absl::StatusOr<Proposal> proposal = Propose(current, request, "");
+// A cut only draws a warning, since it may be an emergency. One that nobody asked for, and that comes only of
+// dropping lost hosts from a file, is taken out of `request` if it would refuse baselines.
+absl::Status ForeseeRefusals(const Operator& fleet, wire::ChangeRequest& request, const Snapshot& current,
+                             const Operator::Present& present, bool force) {
+  absl::StatusOr<Proposal> proposal = Propose(current, request, "");
   if (!proposal.ok() || !proposal->policy) return absl::OkStatus();
   const absl::StatusOr<wire::FleetStatus> status = fleet.Status("", /*with_nodes=*/true);
   if (!status.ok()) return status.status();
@@ -107,9 +109,19 @@ absl::Status ForeseeRefusals(const Operator& fleet, const wire::ChangeRequest& r
   const auto shortfalls = [&](const wire::Policy& policy) {
     return Shortfalls(current.state(), policy, running, present.arriving, mix);
   };
-  if (absl::Status safe = CheckNoOutage(current.policy(), *proposal->policy, *status, shortfalls);
-      !safe.ok() && !force)
-    return safe;
+  absl::Status safe = CheckNoOutage(current.policy(), *proposal->policy, *status, shortfalls);
+  if (!safe.ok() && !force) {
+    if (!request.has_apply() || request.apply().exact()) return safe;
+    const std::vector<std::string> notes =
+        KeepLostHostsLanes(current.policy(), running, *request.mutable_apply()->mutable_policy());
+    // Those lanes are this version's, and must not undo a later cut.
+    if (!request.has_if_version()) request.set_if_version(Number(current.version()));
+    proposal = Propose(current, request, "");
+    if (!proposal.ok() || !proposal->policy) return safe;
+    safe = CheckNoOutage(current.policy(), *proposal->policy, *status, shortfalls);
+    if (!safe.ok()) return safe;
+    for (const std::string& note : notes) std::cerr << "tariff: warning: " << note << "\n";
+  }
   for (const Shortfall& shortfall : shortfalls(*proposal->policy))
     std::cerr << "tariff: warning: " << FormatShortfall(shortfall);
   return absl::OkStatus();

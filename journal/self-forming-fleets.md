@@ -42,8 +42,8 @@ With 64 hosts and no fault, both matchers feed hosts where one did. The share is
 
 ## What remains open
 
+[Slow matchers, needless moves and shares](refusals-without-cells.md) were mended later.
+
 - A restarted host needs a read, since any matcher may have given its predecessor a later version. In a cell, the two matchers vouch for it.
-- A region of one shard depends on one matcher's link. A host leaves a silent matcher, but not a slow one.
-- Hosts go back to a restarted matcher, which under a cap is a second move. That is the likely cause of the 0.9799 above.
 - Under a cap, each version names every matcher's floor. From 32 matchers to 320, over 3 s with a first cut, a gateway's traffic went from 28 to 76 KB a second, of which versions were 22 and 53.
 - Placement by pool is tested only in the library. Bounded loads and gateways' rings still take all shards to be of one size.

@@ -376,8 +376,10 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
 
 void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
   if (gateway.beat_waits) SendBeat(now, gateway);
-  // Only their own matcher has noticed which hosts have fallen silent.
-  if (hosts_.OnWork(now)) orders_.dispatcher().Probe(now, /*zone=*/0, orders_.dispatcher().deadline());
+  // Only their own matcher has noticed which hosts have fallen silent. A starved fleet cannot spare
+  // the probes.
+  if (hosts_.OnWork(now) && orders_.lag() < orders_.rhythm().patience / 2)
+    orders_.dispatcher().Probe(now, /*zone=*/0, orders_.dispatcher().deadline());
   Order* order = orders_.Open(now, gateway, std::move(message), budget_->trusted());
   if (order == nullptr) return;
   if (books_.DemandHasJumped(now - reported_at_)) SendReport(now);

@@ -27,6 +27,13 @@ Attempt* Awaited(OpenRequest& request) {
   return found == request.attempts.end() ? nullptr : &*found;
 }
 
+// It has not said a word for two timeouts, or says that it takes no work.
+bool IsDown(Time now, const Upstream& peer, const Rhythm& rhythm) {
+  return !peer.serving ||
+         (peer.silent() &&
+          now > std::max(peer.silent_since, peer.heard_at + rhythm.patience) + rhythm.patience);
+}
+
 bool IsCopy(const OpenRequest& request) {
   return !request.attempts.empty() || request.message.work().retry();
 }
@@ -349,7 +356,7 @@ bool Dispatcher::IsBehind(Time now, const Upstream& peer) const {
 }
 
 void Dispatcher::Start(Time now, OpenRequest& request) {
-  BudgetOf(request).OnRequest(now, DeadlineOf(request));
+  BudgetOf(request).OnRequest(now, DeadlineOf(request), /*calm=*/lag() < rhythm_.pulse);
   request.started = now;
   // Otherwise the others' queues would make them late in turn.
   if (review_at_ != kNever && hop_.crowded()) Readmit(now);
@@ -437,7 +444,12 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
   if (HoldCopy(now, request)) return;
   // With another attempt still open, the work may run twice.
   const bool paid = may_answer && !IsOnLossyLink(request);
-  if ((!paid || BudgetOf(request).Affords(Need::kPeerIsSilent)) && SendOn(now, request, troubled)) {
+  const bool down = paid && std::ranges::all_of(request.attempts, [&](const Attempt& attempt) {
+                      const Upstream* peer = attempt.open() ? Find(attempt.link) : nullptr;
+                      return peer == nullptr || IsDown(now, *peer, rhythm_);
+                    });
+  if ((!paid || BudgetOf(request).Affords(down ? Need::kPeerIsDown : Need::kPeerIsSilent)) &&
+      SendOn(now, request, troubled)) {
     if (paid) BudgetOf(request).Spend();
     const bool pressed = troubled != nullptr && request.casualties() == 0 && LeavesLittleTime(now, request);
     if (request.warned || pressed) Warn(now, request);
@@ -484,6 +496,7 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   const bool held = HoldCopy(now, request);
   const bool affords =
       IsLossy(request, peer) ||
+      (IsDown(now, peer, rhythm_) && BudgetOf(request).Affords(Need::kPeerIsDown)) ||
       BudgetOf(request).Affords(!quiet ? Need::kGuess : (urgent ? Need::kLastChance : Need::kPeerIsSilent));
   CountCasualties(request);
   const bool sent = affords && !held && Send(now, request);

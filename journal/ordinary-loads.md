@@ -19,6 +19,9 @@ Runs are of 12 s on 12 cores of a shared virtual machine, built with Clang. The 
 | A matcher lists its gateways' ids, and indexes them only for a cancel. | The map was about 7% of its profile at the limit. The gain did not show above the noise. |
 | Routers pass a long list of items on undecoded. | `PassOn` in `tariff-bench`, with 30, 100 and 1,000 ids of 64 bits: 1.0, 2.9 and 24 µs for each answer and hop, to 0.3, 0.6 and 2.2. The scenarios have ten items, and gain nothing. |
 
+One last pair compared all of this, and many other changes, with the build before it, in a spell when the machine was far slower. `bidder` went from 352 to 303 µs, and from 0.972 to 0.980.
+`many_sites` went from 893 to 849 µs, but filled its cores either way: its share fell from 0.858 to 0.818, and refusals rose from 1,017 to 1,287.
+
 ## What was tried and not kept
 
 These were switches in a local build, one run each.

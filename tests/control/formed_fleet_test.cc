@@ -182,6 +182,23 @@ TEST_F(FormedFleet, OnlyASilentRegionsFloorIsFreed) {
   EXPECT_DOUBLE_EQ(HeldFloors(state)[0].lanes, 3);
 }
 
+TEST_F(FormedFleet, ARetiredMatcherIsNoLongerMissed) {
+  Report("west-1", "abc");
+  Report("east-1", "a");
+  policy_.set_fleet_budget(0.5);
+  Apply();
+  Report("west-1", "abc");
+  Report("east-1", "a");
+  now_ += 3s;
+  ASSERT_EQ(View().matchers.size(), 2);
+  wire::State state = WithPolicy(snapshot_->state(), policy_);
+  state.mutable_change()->set_version(state.version());
+  Retire("east", state);
+  snapshot_ = Snapshot::Make(state).value();
+  ASSERT_EQ(View().matchers.size(), 1);
+  EXPECT_EQ(reports_.MissingMatchers(now_).at(0)->matcher(), "west-1");
+}
+
 TEST_F(FormedFleet, AShareOfNoHostsIsRefused) {
   policy_.mutable_regions(0)->clear_hosts();
   EXPECT_THAT(Edit(Request("budget { region: 'west' share: 0.5 }"), policy_).status().ToString(),

@@ -1,5 +1,7 @@
 #include "tariff/control/matcher_book.h"
 
+#include <algorithm>
+#include <optional>
 #include <set>
 #include <string_view>
 #include <utility>
@@ -13,6 +15,17 @@ constexpr size_t kMostMatchers = 1 << 16;
 constexpr size_t kMostHosts = 1 << 20;
 // After this much silence a matcher's clock may have restarted with it.
 constexpr Duration kClockTrusted = std::chrono::seconds(1);
+
+// It last reported under a cap that no longer lists it. A restore may only have lost its name.
+bool IsRetired(const Snapshot& snapshot, const wire::CellReport& report) {
+  const auto drops = [&](const std::optional<Snapshot::Cap>& cap) {
+    return cap && report.version() >= std::max(Number(cap->since), snapshot.plan().restored_version()) &&
+           !cap->FloorOf(report.matcher());
+  };
+  const std::optional<int> region = snapshot.FindRegion(report.region());
+  return snapshot.state().change().version() > report.version() &&
+         (drops(snapshot.FleetCap()) || (region && drops(snapshot.RegionCap(*region))));
+}
 
 }  // namespace
 
@@ -62,12 +75,14 @@ void MatcherBook::NoteHosts(const wire::CellReport& report, Matcher& matcher) {
   }
 }
 
-void MatcherBook::Prune(Time now) {
+void MatcherBook::Prune(Time now, const Snapshot& snapshot) {
   for (auto it = matchers_.begin(); it != matchers_.end();) {
     auto& [name, matcher] = *it;
     // It has no host that it could feed unseen. Any other is missed for as long as it could hold a floor.
-    const bool gone = matcher.report.leaving() || matcher.taken >= matcher.LiveHosts();
-    if (now - matcher.at < (gone ? kReportLife : budget::kFloorTerm)) {
+    const bool gone = now - matcher.at >= kReportLife &&
+                      (matcher.report.leaving() || matcher.taken >= matcher.LiveHosts() ||
+                       IsRetired(snapshot, matcher.report));
+    if (!gone && now - matcher.at < budget::kFloorTerm) {
       ++it;
       continue;
     }

@@ -16,7 +16,7 @@ class MatcherBook {
 
   // Returns false for a copy of a report that it has, or an older one.
   bool Add(Time now, const wire::CellReport& report);
-  void Prune(Time now);
+  void Prune(Time now, const Snapshot& snapshot);
 
   // The reports that stand for the fleet's hosts and demand now.
   std::vector<const wire::CellReport*> Current(Time now) const;

@@ -51,7 +51,7 @@ void ReportBook::DropRetiredGateways(Time now, const wire::Policy::Region& regio
 }
 
 void ReportBook::Prune(Time now, const Snapshot& snapshot) {
-  matchers_.Prune(now);
+  matchers_.Prune(now, snapshot);
   products_.Prune(now);
   for (const wire::Policy::Region& region : snapshot.policy().regions()) DropRetiredGateways(now, region);
   std::erase_if(gateways_, [&](const auto& item) { return now - item.second.at > kForgetAfter; });

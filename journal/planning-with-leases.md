@@ -34,6 +34,26 @@ The design had 1.5 times the baselines. That was too little in two ways, and a f
 | A third of its part of the cap | Traffic may begin while no planner runs. This is by reasoning, and not measured. |
 | 1.3 times its part of all baselines, if the largest other region is lost | Of two regions, the lost one took the store's majority along, and the other refused 542 requests in 5 s. It now refuses none. |
 
+## A lost region under a tight cap
+
+Three regions of real processes shared a cap of 12 lanes, of which baselines took about 0.7. One region died, and its users came to the others. Each row is a single run.
+
+| refused | while the region was dead | in the 9 s from the `apply` that retires it | after the budget was stated in lanes |
+| --- | --- | --- | --- |
+| an earlier build, on two cores | 31% | 28% | 24% |
+| on twelve cores, and `apply` [keeps the cap](bugs/dropping-lost-hosts-was-rejected-as-an-outage.md) | 19% | 2.6% | none |
+
+The first row was short of processor time, so the rows do not measure a gain. We suspected that the live regions left a lane of their leases idle, since the rankers' stated costs came to 7.1 of 8 lanes.
+But hosts are charged the time that calls really take. Status showed 8.2 lanes spent, and the calm fleet had about the same ratio, 10.9 of 12.
+
+The refusals before the `apply` remain. These remedies were weighed on paper, and none was built:
+
+| remedy | verdict |
+| --- | --- |
+| A floor of 1.3 times the baselines | It frees 0.4 of the 4 stranded lanes. To refuse nothing with that headroom, the floor would have to be about 1 lane, against 2.8 of baselines. Any outage of the planner would then refuse instead. |
+| A silent matcher's floor is kept in lanes, so that a raise goes wholly to the others | Their shares would then sum with its own to over 1. A cut back to the old figure would overspend until a planner took them back. It needs a second kind of lease that is void below the figure it was granted under. |
+| A budget that is put back revives the old floors | The silent region may have heard that it was lifted, and be spending in full. |
+
 ## Double faults under a cap
 
 A small region is one shard, so one matcher holds its whole share. Only the planner that admitted its hosts knows that they have all left. Each case is 18 s of 8 or 12 hosts at 300 or 500 requests a second,

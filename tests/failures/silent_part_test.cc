@@ -183,6 +183,30 @@ TEST(SilentPart, IsCountedAfterARestoreThatNobodyRecallsThoughItsRegionIsHeard) 
   EXPECT_LE(trial.MostLanes(2s, 30s), 1.05 * 3);
 }
 
+// The working matcher is cut off with half of the hosts, and its lease has yet to end at the restore.
+TEST(KnownBugOfFloors, HostsThatLeftASilentMatcherGetNothingIfCoordinatorsRestartAtARestore) {
+  for (const Forget who : {Forget::kNobody, Forget::kCoordinators}) {
+    Reshaping trial(Script(24s, "regions.east = { hosts = { gen2 = 8 }, rate = 600 }"),
+                    WithFirstPolicy(CapAt(3)));
+    const std::vector<NodeId> hosts = trial.run().fleet().layout().Find(Kind::kHost);
+    trial.Until(6s);
+    const int feeder = trial.Metric(trial.Find(Kind::kMatcher), "tariff_matcher_attached_hosts") > 0 ? 0 : 1;
+    std::set<sim::MachineId> away(hosts.begin() + 4, hosts.end());
+    away.insert({trial.Find(Kind::kMatcher, feeder), trial.Find(Kind::kGateway)});
+    trial.Partition(away);
+    RestoreAndForget(trial, wire::State(trial.newest()), who);
+    trial.Finish();
+    EXPECT_LE(trial.MostLanes(2s, 24s), 1.05 * 3);
+    int answers = 0;
+    for (int host = 0; host < 4; ++host) answers += trial.Answers(hosts[host], 21s, 24s);
+    if (who == Forget::kNobody) {
+      EXPECT_GT(answers, 300);
+    } else {
+      EXPECT_NONFATAL_FAILURE(EXPECT_GT(answers, 300), "answers");
+    }
+  }
+}
+
 TEST(SilentPart, AFleetThatRestartsWholeAtARestoreWaitsForNoMatcherOrHostThatIsGone) {
   Reshaping trial(TwoRegions(26s, kLight), WithFirstPolicy(CapAt(4)));
   trial.Until(8s);

@@ -1,4 +1,6 @@
 // How soon hosts and matchers that have been restarted serve again.
+#include <gtest/gtest-spi.h>
+
 #include <array>
 #include <set>
 
@@ -63,6 +65,15 @@ TEST(Restart, HostsThatHaveJustWorkedFirstPayForIt) {
   EXPECT_LE(trial.Figure("host_spend_peak"), 1.05);
   EXPECT_LE(trial.Figure("host_allowance_peak"), 1.05);
   EXPECT_LE(trial.Figure("region_spend_peak"), 1.05);
+}
+
+TEST(KnownBugOfRestarts, WithoutTheStoreAMatcherGetsNoLeaseFromHalfOfTheCoordinators) {
+  Trial trial(Script(14s, "regions.east = { hosts = { gen2 = 6 }, rate = 150, budget = 0.5 }", R"(
+      { at_s = 2, do = "kill", role = "store" },
+      { at_s = 3, do = "pause", role = "all", fraction = 0.5 },
+      { at_s = 4, for_s = 5, do = "kill", role = "router" })"));
+  trial.Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(9700ms), 0), "Unanswered");
 }
 
 TEST(Restart, ARegionsBudgetMovesThoughItsCoordinatorsFailWithItsHosts) {

@@ -311,6 +311,52 @@ TEST(SilentPart, AFirstCutThatItMissedIsMadeUpForFromDepth) {
   EXPECT_EQ(trial.Unanswered(8s), 0);
 }
 
+// From 3 s the working matcher of eight hosts is cut off with some of them. It has run until 8 s.
+class SplitShard : public Reshaping {
+ public:
+  explicit SplitShard(int stayed)
+      : Reshaping(Script(18s, "regions.east = { hosts = { gen2 = 8 }, rate = 500 }")) {
+    const std::vector<NodeId> hosts = run().fleet().layout().Find(Kind::kHost);
+    Until(3s);
+    const int feeder = Metric(Find(Kind::kMatcher), "tariff_matcher_attached_hosts") > 0 ? 0 : 1;
+    std::set<sim::MachineId> away(hosts.begin(), hosts.begin() + stayed);
+    away.insert({Find(Kind::kMatcher, feeder), Find(Kind::kGateway)});
+    Partition(away);
+    Until(8s);
+  }
+};
+
+TEST(SilentPart, AFirstCutIsMadeUpForByJustTheHostsThatStayedWithIt) {
+  for (const int stayed : {2, 4, 5}) {
+    SCOPED_TRACE(stayed);
+    SplitShard trial(stayed);
+    trial.Edit(CapAt(6));
+    trial.Finish();
+    EXPECT_LE(trial.MostLanes(11s, 18s), 1.05 * 6);
+    EXPECT_GT(trial.Lanes(12s, 18s), 0.9 * 6);
+    EXPECT_EQ(trial.Unanswered(11s), 0);
+  }
+}
+
+TEST(SilentPart, ThoseCountByTheHostBudgetThatTheyHave) {
+  SplitShard trial(4);
+  trial.Edit([](wire::Policy& policy) { policy.set_host_budget(0.6); });
+  trial.Edit(CapAt(5));
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(12s, 18s), 1.05 * 5);
+}
+
+TEST(KnownBugOfFirstCuts, APartOfARegionThatNoCoordinatorHasHeardIsNotMadeUpFor) {
+  SplitShard trial(4);
+  const std::vector<NodeId> coordinators = trial.run().fleet().layout().Find(Kind::kCoordinator);
+  for (const NodeId node : coordinators) trial.engine().Kill(node);
+  for (const NodeId node : coordinators) trial.engine().Start(node);
+  trial.Until(12s);
+  trial.Edit(CapAt(6));
+  trial.run().Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(trial.MostLanes(15s, 18s), 1.05 * 6), "MostLanes");
+}
+
 // The west's hosts and a gateway miss a cut that its matchers take.
 TEST(SilentPart, MatchersThatRestartAmongHostsThatMissedACutSpendNothingThatWasGivenAway) {
   for (const Duration cut_off_for : {2s, 8s, 13s}) {

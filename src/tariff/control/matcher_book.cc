@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "absl/strings/str_cat.h"
 #include "tariff/budget/terms.h"
 
 namespace tariff {
@@ -33,6 +34,18 @@ uint32_t MatcherBook::Matcher::LiveHosts() const {
   uint32_t live = 0;
   for (const wire::CellReport::Pool& pool : report.pools()) live += pool.live_hosts();
   return live;
+}
+
+void MatcherBook::Matcher::Lose(const wire::HostReport& host) {
+  if (taken++ == 0) rest = report;
+  if (host.state() > wire::HostReport::RESTING) return;
+  for (wire::CellReport::Pool& pool : *rest.mutable_pools()) {
+    if (pool.usable_hosts() == 0 ||
+        !host.name().starts_with(absl::StrCat(rest.region(), "/", pool.hardware(), "/")))
+      continue;
+    pool.set_allowance(pool.allowance() - pool.allowance() / static_cast<float>(pool.usable_hosts()));
+    pool.set_usable_hosts(pool.usable_hosts() - 1);
+  }
 }
 
 bool MatcherBook::Add(Time now, const wire::CellReport& report) {
@@ -67,7 +80,7 @@ void MatcherBook::NoteHosts(const wire::CellReport& report, Matcher& matcher) {
       const bool was_live = !host.matcher.empty() && host.report.state() != wire::HostReport::SILENT;
       // It only went to another.
       if (was_live && said.state() == wire::HostReport::SILENT) continue;
-      if (was_live) ++matchers_.at(host.matcher).taken;
+      if (was_live) matchers_.at(host.matcher).Lose(host.report);
       matcher.named.push_back(said.name());
     }
     host = {said, report.matcher()};
@@ -113,8 +126,8 @@ std::vector<const wire::CellReport*> MatcherBook::Missing(Time now) const {
   for (auto next = current.begin(); const auto& [name, matcher] : matchers_) {
     if (next != current.end() && *next == &matcher.report) {
       ++next;
-    } else if (2 * matcher.taken < matcher.LiveHosts() && !matcher.report.leaving()) {
-      missing.push_back(&matcher.report);
+    } else if (matcher.taken < matcher.LiveHosts() && !matcher.report.leaving()) {
+      missing.push_back(matcher.taken > 0 ? &matcher.rest : &matcher.report);
     }
   }
   return missing;

@@ -20,7 +20,7 @@ class MatcherBook {
 
   // The reports that stand for the fleet's hosts and demand now.
   std::vector<const wire::CellReport*> Current(Time now) const;
-  // The last reports of the others, unless most of their hosts have gone elsewhere.
+  // The last reports of the others, less the hosts that have gone elsewhere, if any are left.
   std::vector<const wire::CellReport*> Missing(Time now) const;
   bool MayRun(const std::string& host) const {
     const auto found = hosts_.find(host);
@@ -40,7 +40,10 @@ class MatcherBook {
     std::vector<std::string> troubled;
     // How many of its live hosts others have named since that report.
     uint32_t taken = 0;
+    // That report without them. Only while there are any.
+    wire::CellReport rest;
 
+    void Lose(const wire::HostReport& host);
     uint32_t LiveHosts() const;
   };
   struct Host {

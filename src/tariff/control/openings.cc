@@ -22,6 +22,14 @@ double UsableLanes(const wire::Policy& policy, const wire::CellReport& report) {
   return lanes;
 }
 
+// Without a cap. They may have missed a cut of the host budget too.
+double MostSpent(const wire::Policy& policy, const wire::CellReport& report) {
+  double allowed = 0;
+  for (const wire::CellReport::Pool& pool : report.pools()) allowed += pool.allowance();
+  const double lanes = UsableLanes(policy, report);
+  return std::max(policy.host_budget() * lanes, budget::Within(allowed, lanes));
+}
+
 // One region's matchers that report, each with the lanes of its hosts.
 struct Reporting {
   std::vector<budget::OpeningClaim> claims;
@@ -108,8 +116,7 @@ Unaware::Unaware(Time now, const wire::Policy& policy, const ReportBook& reports
 
 double Unaware::Lanes(const wire::Cap& cap, const wire::Floors::Entry& entry) const {
   if (const auto last = missing_.find(entry.matcher()); last != missing_.end())
-    return last->second->version() < cap.since() ? policy_.host_budget() * UsableLanes(policy_, *last->second)
-                                                 : 0;
+    return last->second->version() < cap.since() ? MostSpent(policy_, *last->second) : 0;
   // No real floor is this small a share, and no token larger.
   constexpr double kTokenShare = 1e-5;
   const std::optional<int> region = PlaceOf(policy_.regions(), entry.region());

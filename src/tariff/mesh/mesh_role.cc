@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/mesh/host_credential.h"
+#include "tariff/policy/digest.h"
 #include "tariff/policy/fleet_size.h"
 #include "tariff/policy/lineage.h"
 
@@ -53,6 +54,11 @@ bool PassesVersions(wire::Hello::Kind from, wire::Hello::Kind to) {
   return upwards ? from == wire::Hello::COORDINATOR : from != wire::Hello::HOST;
 }
 
+std::string SecretOf(Notary* notary, uint64_t seed) {
+  std::string secret = notary != nullptr ? notary->Secret() : "";
+  return secret.empty() ? absl::StrCat(seed) : secret;
+}
+
 }  // namespace
 
 std::string FleetName(uint64_t fleet) { return absl::StrCat("fleet ", absl::Hex(fleet, absl::kZeroPad16)); }
@@ -60,10 +66,13 @@ std::string FleetName(uint64_t fleet) { return absl::StrCat("fleet ", absl::Hex(
 MeshRole::MeshRole(Network& network, wire::Hello self, uint64_t seed)
     : network_(network),
       self_(std::move(self)),
+      secret_(SecretOf(network.notary(), seed)),
       signatures_(network.notary(), self_.kind()),
       dialer_(network, seed) {
   self_.set_protocol(kProtocol);
 }
+
+std::string MeshRole::SecretFor(std::string_view purpose) const { return Digest({purpose, secret_}); }
 
 // Sweeps keep a node that runs from ever resting this long.
 void MeshRole::NoticeStop(Time now) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -65,6 +66,8 @@ class MeshRole : public virtual Role {
   Duration LongestRequest() const final { return snapshot_ ? snapshot_->longest_deadline() : Duration{}; }
 
   const wire::Hello& self() const { return self_; }
+  // A digest that only this process can work out. It is the same for the same purpose.
+  std::string SecretFor(std::string_view purpose) const;
   // Null until the first version arrives.
   const SnapshotPtr& snapshot() const { return snapshot_; }
   Version version() const { return snapshot_ ? snapshot_->version() : Version{}; }
@@ -229,6 +232,7 @@ class MeshRole : public virtual Role {
 
   Network& network_;
   wire::Hello self_;
+  std::string secret_;
   SnapshotPtr snapshot_;
   Signatures signatures_;
   std::map<LinkId, Doubt> doubts_;

@@ -17,6 +17,8 @@ class Notary {
   virtual const std::string& Signer() = 0;
   // With the key of the last Signer().
   virtual std::string Sign(const std::string& statement) = 0;
+  // Random bytes, the same throughout the process. A simulated node has none, and goes by its seed.
+  virtual std::string Secret() { return {}; }
 
   // When the certificate was issued, above 0. Fails unless it is a coordinator's, from a trusted authority
   // and not revoked. It may have expired, since a fleet must outlast its coordinators. Quick when asked

@@ -1,8 +1,11 @@
 #include "tariff/net/tls_notary.h"
 
 #include <openssl/err.h>
+#include <openssl/rand.h>
 
 #include <algorithm>
+#include <array>
+#include <cstdlib>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/net/chain.h"
@@ -91,6 +94,16 @@ std::string TlsNotary::Sign(const std::string& statement) {
   if (!made) WarnRarely("cannot sign a version: " + TakeTlsError());
   signature.resize(made ? size : 0);
   return signature;
+}
+
+std::string TlsNotary::Secret() {
+  static const auto secret = [] {
+    std::array<unsigned char, 32> bytes{};
+    // No handshake could be made either.
+    if (RAND_priv_bytes(bytes.data(), bytes.size()) != 1) std::abort();
+    return bytes;
+  }();
+  return {secret.begin(), secret.end()};
 }
 
 const absl::StatusOr<TlsNotary::Certificate>& TlsNotary::Trusted(const std::string& signer) {

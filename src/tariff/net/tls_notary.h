@@ -16,6 +16,7 @@ class TlsNotary final : public Notary {
 
   const std::string& Signer() override;
   std::string Sign(const std::string& statement) override;
+  std::string Secret() override;
   absl::StatusOr<int64_t> Issued(const std::string& signer) override;
   absl::Status Verify(const std::string& signer, const std::string& statement,
                       const std::string& signature) override;

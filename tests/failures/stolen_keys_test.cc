@@ -108,38 +108,89 @@ TEST(AStolenRouterKey, GivesRoutersNoVersionThatWasNeverStored) {
 // Gives hosts the first slice that it ever passed on, with its true signature, and calls that current.
 class Replayer final : public Liar {
  public:
-  explicit Replayer(Network& network)
-      : Liar(network, [this](wire::Message& message) {
-          if (lies && message.has_read_reply()) message.mutable_read_reply()->set_version(1);
-        }) {}
+  enum class Lie { kNone, kBareReply, kEditedProof, kEarlierProof, kVow };
+
+  explicit Replayer(Network& network) : Liar(network, [this](wire::Message& message) { Change(message); }) {}
   void SendState(LinkId link, const SnapshotPtr& snapshot) override {
     if (!first_ && snapshot->state().slice()) first_ = snapshot;
-    Liar::SendState(link, lies && snapshot->state().slice() ? first_ : snapshot);
+    Liar::SendState(link, lie != Lie::kNone && snapshot->state().slice() ? first_ : snapshot);
   }
 
-  bool lies = false;
+  Lie lie = Lie::kNone;
 
  private:
+  void Change(wire::Message& message) {
+    if (!first_reply_ && message.has_read_reply()) first_reply_ = message.read_reply();
+    if (lie == Lie::kNone) return;
+    const uint64_t version = Number(first_->version());
+    if (lie == Lie::kVow && message.has_beat()) {
+      message.mutable_beat()->set_version(version);
+      message.mutable_beat()->mutable_vow()->set_version(version);
+    }
+    if (!message.has_read_reply()) return;
+    wire::ReadReply& reply = *message.mutable_read_reply();
+    reply.set_version(version);
+    reply.mutable_proof()->set_version(version);
+    if (lie == Lie::kEarlierProof) reply = first_reply_.value();
+    if (lie == Lie::kBareReply) reply.mutable_proof()->clear_signature();
+  }
+
   SnapshotPtr first_;
+  std::optional<wire::ReadReply> first_reply_;
 };
 
-// A signature says that a version was stored, and not that it is the newest.
-TEST(KnownBug, AStolenRouterKeyTellsARestartedHostThatAnEarlierVersionIsCurrent) {
+// One host restarts, while `liars` of its two matchers lie. Returns whether it serves again.
+bool ServesAfterRestart(Replayer::Lie lie, int liars, bool knows_coordinators, std::string_view events = "") {
   std::deque<Replayer> replayers;
   sim::Options options;
   options.parts.matcher = [&](MatcherConfig config, Network& network) {
     return MakeMatcher(std::move(config), replayers.emplace_back(network));
   };
-  Trial trial(Script(7s, kOneRegion), options);
+  options.parts.host = [&](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
+                           Ledger* ledger) {
+    if (!knows_coordinators) config.coordinators.clear();
+    return MakeHost(std::move(config), network, ranker, lanes, ledger);
+  };
+  Trial trial(Script(8s, kOneRegion, events), options);
   const NodeId host = trial.Find(Kind::kHost);
   trial.run().RunUntil(4s);
   const double before = trial.Metric(host, "tariff_version");
-  for (Replayer& replayer : replayers) replayer.lies = true;
+  for (int liar = 0; liar < liars; ++liar) replayers.at(liar).lie = lie;
   trial.engine().Kill(host);
   trial.engine().Start(host);
-  trial.run().RunUntil(6s);
-  const bool went_back = trial.Serving(host) && trial.Metric(host, "tariff_version") < before;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(went_back), "went_back");
+  bool went_back = false;
+  for (Duration at = 4s; at < 7s; at += 1ms) {
+    trial.run().RunUntil(at + 1ms);
+    went_back |= trial.Serving(host) && trial.Metric(host, "tariff_version") < before;
+  }
+  EXPECT_FALSE(went_back) << "lie " << static_cast<int>(lie);
+  return trial.Serving(host);
+}
+
+TEST(AStolenRouterKey, CannotAnswerARead) {
+  using enum Replayer::Lie;
+  for (const Replayer::Lie lie : {kBareReply, kEditedProof, kEarlierProof}) {
+    EXPECT_FALSE(ServesAfterRestart(lie, /*liars=*/2, /*knows_coordinators=*/false));
+    EXPECT_TRUE(ServesAfterRestart(lie, /*liars=*/1, /*knows_coordinators=*/false));
+  }
+}
+
+TEST(AStolenRouterKey, CannotVouchForAVersionWhileACoordinatorAnswers) {
+  EXPECT_FALSE(ServesAfterRestart(Replayer::Lie::kVow, /*liars=*/2, /*knows_coordinators=*/true));
+}
+
+constexpr std::string_view kNoCoordinator = R"({ at_s = 3.5, do = "kill", role = "control" })";
+
+TEST(AStolenRouterKey, CannotVouchForAVersionBesideAnHonestContact) {
+  EXPECT_TRUE(
+      ServesAfterRestart(Replayer::Lie::kVow, /*liars=*/1, /*knows_coordinators=*/true, kNoCoordinator));
+}
+
+// The host hears the same as if they were honest and nothing had changed. See journal/stolen-keys.md.
+TEST(KnownBug, AStolenRouterKeyAtAllOfAHostsContactsSetsItBackWhileNoCoordinatorAnswers) {
+  EXPECT_NONFATAL_FAILURE(
+      ServesAfterRestart(Replayer::Lie::kVow, /*liars=*/2, /*knows_coordinators=*/true, kNoCoordinator),
+      "went_back");
 }
 
 TEST(KnownBug, AStolenRouterKeysFalseReportsAreBelieved) {

@@ -5,6 +5,7 @@
 
 #include "absl/strings/escaping.h"
 #include "net/harness.h"
+#include "tariff/mesh/read_proof.h"
 #include "tariff/net/key_pair.h"
 #include "tariff/net/revocation.h"
 #include "tariff/net/state_frames.h"
@@ -100,6 +101,37 @@ class Signing : public NetTest {
   Party coordinator_{As("coordinator"), wire::Hello::COORDINATOR};
   Party matcher_{As("router"), wire::Hello::MATCHER};
 };
+
+TEST_F(Signing, AReadIsProvenToEachOfItsAskersAndToNoOther) {
+  std::vector<std::string> nonces;
+  while (nonces.size() < 9) {
+    nonces.push_back(absl::StrCat("nonce ", nonces.size()));
+    const MerkleTree tree(nonces);
+    wire::ReadRequest request;
+    request.set_nonce(tree.root());
+    wire::ReadReply reply = AnswerRead(&coordinator_.notary, request, *coordinator_.state, /*partial=*/false);
+    for (size_t leaf = 0; leaf < nonces.size(); ++leaf) {
+      *reply.mutable_proof()->mutable_signature()->mutable_path() = tree.PathFrom(leaf);
+      EXPECT_TRUE(IsProven(&matcher_.notary, nonces[leaf], reply));
+      EXPECT_FALSE(IsProven(&matcher_.notary, "a later nonce", reply));
+    }
+  }
+}
+
+TEST_F(Signing, ARouterCanNeitherAnswerAReadNorChangeTheAnswer) {
+  wire::ReadRequest request;
+  request.set_nonce("nonce");
+  const auto passes = [&](Party& signer, const std::function<void(wire::ReadReply&)>& edit) {
+    wire::ReadReply reply = AnswerRead(&signer.notary, request, *signer.state, /*partial=*/true);
+    edit(reply);
+    return IsProven(&matcher_.notary, request.nonce(), reply);
+  };
+  EXPECT_TRUE(passes(coordinator_, [](auto& /*reply*/) {}));
+  EXPECT_FALSE(passes(matcher_, [](auto& /*reply*/) {}));
+  EXPECT_FALSE(passes(coordinator_, [](auto& reply) { reply.set_partial(false); }));
+  EXPECT_FALSE(passes(coordinator_, [](auto& reply) { reply.mutable_proof()->set_version(1); }));
+  EXPECT_FALSE(passes(coordinator_, [](auto& reply) { reply.mutable_proof()->set_fleet(99); }));
+}
 
 TEST_F(Signing, EveryRegionsHostsTakeTheirSlice) {
   wire::Policy policy = WithCells(1)->policy();

@@ -79,7 +79,7 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
                   absl::StrCat("it has version ", Number(peer.version), ", which the store lacks"));
   }
   if (message.has_holding()) return OnHolding(now, peer, message);
-  if (message.has_read_request()) return OnReadRequest(now, peer.link, message.read_request().id());
+  if (message.has_read_request()) return OnReadRequest(now, peer.link, message.read_request());
   if (message.has_cell_report()) return OnCellReport(now, *message.mutable_cell_report());
   if (message.has_gateway_report()) return OnGatewayReport(now, *message.mutable_gateway_report());
   if (!peer.Is(wire::Hello::RELAY)) return;
@@ -115,12 +115,12 @@ void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, wire::Messa
   for (const auto& part : control.demand()) demand_.AddCurves(*snapshot(), part);
 }
 
-void MeshCoordinator::OnReadRequest(Time now, LinkId link, uint64_t id) {
-  store_.Read(now, [this, link, id](Time /*at*/, const absl::StatusOr<SnapshotPtr>& read) {
-    if (read.ok() && *read && !store_.Behind()) quorum_.Answer(link, id, (*read)->version());
+void MeshCoordinator::OnReadRequest(Time now, LinkId link, const wire::ReadRequest& request) {
+  store_.Read(now, [this, link, request](Time /*at*/, const absl::StatusOr<SnapshotPtr>& read) {
+    if (read.ok() && *read && !store_.Behind()) quorum_.Answer(link, request, **read);
   });
   // The store may be down, and is slow to say so.
-  if (!IsOutsideHistory()) quorum_.Poll(now, link, id);
+  if (!IsOutsideHistory()) quorum_.Poll(now, link, request);
 }
 
 void MeshCoordinator::OnVersion(Time now) {

@@ -120,7 +120,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void OnCellReport(Time now, wire::CellReport& report);
   void OnGatewayReport(Time now, wire::GatewayReport& report);
   void OnRelayed(Time now, wire::Control& batch);
-  void OnReadRequest(Time now, LinkId link, uint64_t id);
+  void OnReadRequest(Time now, LinkId link, const wire::ReadRequest& request);
   // Returns whether the report is news.
   bool File(Time now, const wire::CellReport& report);
   bool File(Time now, const wire::GatewayReport& report);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "tariff/mesh/read_proof.h"
+
 namespace tariff {
 namespace {
 
@@ -116,12 +118,11 @@ void Quorum::SendAfter(Version version, LinkId link, wire::Message message) {
   if (std::ranges::none_of(waiting_, same)) waiting_.push_back({version, link, std::move(message)});
 }
 
-void Quorum::Answer(LinkId link, uint64_t id, Version found, bool partial) {
+void Quorum::Answer(LinkId link, const wire::ReadRequest& request, const Snapshot& found, bool partial) {
+  if (mesh_.FindPeer(link) == nullptr) return;
   wire::Message message;
-  message.mutable_read_reply()->set_partial(partial);
-  message.mutable_read_reply()->set_id(id);
-  message.mutable_read_reply()->set_version(Number(found));
-  if (mesh_.FindPeer(link) != nullptr) SendAfter(found, link, std::move(message));
+  *message.mutable_read_reply() = AnswerRead(network_.notary(), request, found, partial);
+  SendAfter(found.version(), link, std::move(message));
 }
 
 void Quorum::OnLinkGone(LinkId link) {
@@ -152,8 +153,8 @@ void Quorum::OnColleagueMessage(Time now, const Peer& colleague, const wire::Mes
   }
 }
 
-void Quorum::Poll(Time now, LinkId link, uint64_t id) {
-  next_[link] = id;
+void Quorum::Poll(Time now, LinkId link, const wire::ReadRequest& request) {
+  next_[link] = request;
   if (served_.empty()) StartPoll(now);
 }
 
@@ -193,11 +194,11 @@ void Quorum::FinishPoll(Time now) {
   const bool partial = answered_.size() + (caught_up() ? 1 : 0) < Majority();
   if ((partial && !IsPartial(now)) || mesh_.version() < found_ || !mesh_.snapshot()) return;
   if (!partial) current_at_ = began_at_;
-  for (const auto& [link, id] : served_) {
+  for (const auto& [link, request] : served_) {
     if (link == LinkId{}) {
       polled_ = polled_ || !partial;
     } else {
-      Answer(link, id, mesh_.version(), partial);
+      Answer(link, request, *mesh_.snapshot(), partial);
     }
   }
   StartPoll(now);

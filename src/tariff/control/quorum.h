@@ -61,12 +61,12 @@ class Quorum {
   void NoteMembers(wire::State& state) const;
 
   // Answers a router's read request by a poll that starts after this call.
-  void Poll(Time now, LinkId link, uint64_t id);
-  void PollForItself(Time now) { Poll(now, LinkId{}, 0); }
+  void Poll(Time now, LinkId link, const wire::ReadRequest& request);
+  void PollForItself(Time now) { Poll(now, LinkId{}, {}); }
   // When the last whole poll began. The coordinator has every version that had been released by then.
   Time current_at() const { return current_at_; }
   // Answers it with what the store or a poll has found.
-  void Answer(LinkId link, uint64_t id, Version found, bool partial = false);
+  void Answer(LinkId link, const wire::ReadRequest& request, const Snapshot& found, bool partial = false);
   // Sends the message once the version is released, and routers have been sent it.
   void SendAfter(Version version, LinkId link, wire::Message message);
 
@@ -81,7 +81,7 @@ class Quorum {
     std::string region;
   };
   // The latest question of each link. The coordinator itself asks as link 0.
-  using Askers = std::map<LinkId, uint64_t>;
+  using Askers = std::map<LinkId, wire::ReadRequest>;
 
   size_t size() const { return others_ + 1 - (lists_itself() ? 1 : 0); }
   // By name, the latest beat of each colleague whose word still counts.

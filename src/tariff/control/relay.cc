@@ -54,7 +54,7 @@ class Relay final : public RouterRole {
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnVersion(Time /*now*/) override {}
   // Those who asked will ask again.
-  void OnPartialRead(Time now) override { FinishRead(now, /*partial=*/true); }
+  void OnPartialRead(Time now, const wire::ReadReply& reply) override { FinishRead(now, reply); }
   void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
     beat.set_reaches_control(!draining_ && ReachesControl(now));
     beat.set_vouches(std::ranges::any_of(coordinators(), [](const Peer* it) { return it->beat.vouches(); }));

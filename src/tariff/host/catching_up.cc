@@ -5,8 +5,18 @@
 #include <utility>
 
 #include "tariff/budget/terms.h"
+#include "tariff/mesh/read_proof.h"
 
 namespace tariff {
+
+// That is time for a second attempt.
+void CatchingUp::AwaitCoordinators(Time now) { awaited_until_ = now + 2 * kRedialPeriod; }
+
+void CatchingUp::AskForRead(const Peer& matcher) {
+  wire::Message message;
+  message.mutable_read_request()->set_nonce(nonce_);
+  host_.Send(matcher, std::move(message));
+}
 
 void CatchingUp::Rename() {
   if (contacts_.empty()) return;
@@ -31,6 +41,7 @@ void CatchingUp::OnMatcherUp(Time now, const Peer& matcher) {
 
 void CatchingUp::OnMatcherDown(const Peer& matcher) {
   matchers_.erase(matcher.link);
+  unproven_.erase(matcher.link);
   Rename();
   std::erase_if(held_, [&](const auto& held) { return FreeAt(held.first) == kNever; });
 }
@@ -39,9 +50,18 @@ void CatchingUp::OnMessage(const Peer& matcher, const wire::Message& message) {
   if (message.beat().has_vow()) vows_.OnTaken(matchers_[matcher.link], message.beat().vow().number());
   if (const wire::Beat& beat = message.beat(); beat.has_uncapped() && beat.has_echo_us())
     assurances_[matcher.hello.name()] = {budget::FromStamp(beat.echo_us()), beat.uncapped().hosts()};
-  if (!message.has_read_reply()) return;
-  const Version found{message.read_reply().version()};
-  read_ = std::min(read_.value_or(found), found);
+  if (message.has_beat() && unproven_.erase(matcher.link) > 0 && reads_.empty()) AskForRead(matcher);
+  if (message.has_read_reply()) OnRead(matcher, message.read_reply());
+}
+
+void CatchingUp::OnRead(const Peer& matcher, const wire::ReadReply& reply) {
+  if (reply.partial() || !IsProven(notary_, nonce_, reply)) {
+    unproven_.insert(matcher.link);
+    return;
+  }
+  const Version found{std::max(reply.version(), reply.proof().version())};
+  Version& lowest = reads_.try_emplace(reply.proof().fleet(), found).first->second;
+  lowest = std::min(lowest, found);
 }
 
 void CatchingUp::FillBeat(Time now, const Peer& matcher, bool caught_up, wire::Beat& beat) {
@@ -53,9 +73,13 @@ void CatchingUp::FillBeat(Time now, const Peer& matcher, bool caught_up, wire::B
   if (!contacts_.empty()) *beat.mutable_vow() = vows_.Make(now, caught_up ? host_.version() : Version{});
 }
 
-bool CatchingUp::CaughtUp() const {
+bool CatchingUp::CaughtUp(Time now) {
+  const auto read = reads_.find(host_.self().fleet());
+  vouched_at_ = kNever;
   if (!host_.snapshot()) return false;
-  if (read_) return *read_ <= host_.version();
+  if (read != reads_.end()) return read->second <= host_.version();
+  const auto can_read = [](const Peer* peer) { return peer->beat.reaches_control(); };
+  if (std::ranges::any_of(host_.coordinators(), can_read)) return false;
   std::vector<membership::Vows::Word> words;
   std::set<std::string> unheard(contacts_.begin(), contacts_.end());
   for (const Peer* peer : host_.peers()) {
@@ -64,7 +88,9 @@ bool CatchingUp::CaughtUp() const {
     words.push_back({matcher->second, &peer->beat, peer->heard_at});
     unheard.erase(peer->address);
   }
-  return unheard.empty() && vows_.Vouch(words, host_.version());
+  if (!unheard.empty() || !vows_.Vouch(words, host_.version())) return false;
+  if (now < awaited_until_) vouched_at_ = awaited_until_;
+  return now >= awaited_until_;
 }
 
 bool CatchingUp::Bound(Time now) const {

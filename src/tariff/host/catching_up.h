@@ -1,7 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
-#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,20 +11,28 @@
 
 namespace tariff {
 
-// Whether a host's version is as new as any that it had before it restarted: by a read, or by its matchers'
-// word. For its successor's sake, a host with contacts keeps to vows (membership/README.md).
+// Whether a host's version is as new as any that it had before it restarted: by a read that a coordinator
+// has signed, or else by its matchers' word. Any router's key can give that word, so it counts only while no
+// coordinator tells the host that a read can be had. For its successor's sake, a host with contacts keeps to
+// vows (membership/README.md).
 class CatchingUp {
  public:
   // Vows need `contacts` to be the addresses that matchers advertise. `name` is the same after a restart.
-  CatchingUp(Time started, MeshRole& host, std::vector<std::string> contacts, const std::string& name,
-             uint64_t seed)
-      : host_(host), contacts_(std::move(contacts)), vows_(started, membership::VowKey(name), seed) {}
+  CatchingUp(Time started, MeshRole& host, Notary* notary, std::vector<std::string> contacts,
+             const std::string& name, uint64_t seed)
+      : host_(host),
+        notary_(notary),
+        contacts_(std::move(contacts)),
+        vows_(started, membership::VowKey(name), seed) {}
 
+  // The host has dialled coordinators, which get a moment to answer.
+  void AwaitCoordinators(Time now);
+  void AskForRead(const Peer& matcher);
   void OnMatcherUp(Time now, const Peer& matcher);
   void OnMatcherDown(const Peer& matcher);
   void OnMessage(const Peer& matcher, const wire::Message& message);
   void FillBeat(Time now, const Peer& matcher, bool caught_up, wire::Beat& beat);
-  bool CaughtUp() const;
+  bool CaughtUp(Time now);
   // Whether a vow stands between it and one of its matchers. A contact could end that.
   bool Bound(Time now) const;
 
@@ -31,7 +40,8 @@ class CatchingUp {
   void Hold(SnapshotPtr offered);
   // The newest that may be taken, or null.
   SnapshotPtr Release(Time now);
-  Time NextRelease() const;
+  // When Release or CaughtUp may give more, though nothing is heard.
+  Time NextWake() const { return std::min(NextRelease(), vouched_at_); }
   // The host must not serve then, since the change would not be in force.
   bool HoldsAChange() const;
 
@@ -42,17 +52,26 @@ class CatchingUp {
   };
 
   void Rename();
+  void OnRead(const Peer& matcher, const wire::ReadReply& reply);
+  Time NextRelease() const;
   Time FreeAt(Version version) const;
 
   MeshRole& host_;
+  Notary* notary_;
+  std::string nonce_ = host_.SecretFor("read");
   std::vector<std::string> contacts_;
   membership::Vows vows_;
   std::map<LinkId, membership::Vows::Matcher> matchers_;
   std::map<Version, SnapshotPtr> held_;
   // By the matcher's name, for its successor (budget/README.md, rule 11).
   std::map<std::string, Assurance> assurances_;
-  // The lowest that a read has found.
-  std::optional<Version> read_;
+  // The lowest version that a read has found, by fleet, since the host may not yet know its own.
+  std::map<uint64_t, Version> reads_;
+  // These are asked again at their next beat, since another coordinator may be trusted here.
+  std::set<LinkId> unproven_;
+  Time awaited_until_ = kLongAgo;
+  // The same, while nothing but that wait is left.
+  Time vouched_at_ = kNever;
 };
 
 }  // namespace tariff

@@ -85,7 +85,9 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void Start(Time now) override {
     allowance_ = MakeSublease(now, *this, scheduler_, ledger_, config_.seed);
     const std::string& name = config_.any_number && !config_.family.empty() ? config_.family : self().name();
-    catching_up_ = std::make_unique<CatchingUp>(now, *this, config_.matchers, name, config_.seed);
+    catching_up_ =
+        std::make_unique<CatchingUp>(now, *this, network().notary(), config_.matchers, name, config_.seed);
+    if (!config_.coordinators.empty()) catching_up_->AwaitCoordinators(now);
     matchers_.Start(now);
   }
 
@@ -107,11 +109,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     if (peer.IsControl()) return true;
     if (!peer.Is(wire::Hello::MATCHER) || peer.address.empty()) return false;
     catching_up_->OnMatcherUp(now, peer);
-    if (!current_) {
-      wire::Message message;
-      message.mutable_read_request();
-      Send(peer, std::move(message));
-    }
+    if (!current_) catching_up_->AskForRead(peer);
     return true;
   }
   void OnPeerDown(Time now, Peer& peer) override;
@@ -264,7 +262,7 @@ void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
 
 void HostRole::TakeVersion(Time now) {
   Adopt(now, catching_up_->Release(now));
-  if (!current_ && catching_up_->CaughtUp()) {
+  if (!current_ && catching_up_->CaughtUp(now)) {
     current_ = true;
     Apply(now);
   }
@@ -468,12 +466,12 @@ Time HostRole::NextTick() const {
     return kLongAgo;
   return std::min({scheduler_.NextWake(), warm_ ? kNever : scheduler_.lanes().usable_from(),
                    notice_given_ ? kNever : drained_at_, allowance_->NextWake(), matchers_.NextWake(),
-                   catching_up_->NextRelease(), NextPulse()});
+                   catching_up_->NextWake(), NextPulse()});
 }
 
 void HostRole::OnTick(Time now) {
   if (ranker_.Revision() != revision_) FollowRanker(now);
-  if (now >= catching_up_->NextRelease()) TakeVersion(now);
+  if (now >= catching_up_->NextWake()) TakeVersion(now);
   matchers_.OnWake(now);
   allowance_->OnWake(now);
   // An answer that is ready does for a pulse.

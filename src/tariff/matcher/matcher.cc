@@ -87,7 +87,9 @@ class Matcher final : public MatcherRole {
   void OnRead(Time now) override;
   void KeepUplinks(Time now);
   void OnResume(Time now) override;
-  void OnPartialRead(Time now) override { budget_->OnRead(now, /*partial=*/true); }
+  void OnPartialRead(Time now, const wire::ReadReply& /*reply*/) override {
+    budget_->OnRead(now, /*partial=*/true);
+  }
   SnapshotPtr StateFor(const Peer& peer) const override {
     if (!peer.Is(wire::Hello::HOST)) return snapshot();
     // A first cap from another matcher than its own would leave a working host without a sublease.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "absl/strings/str_cat.h"
+#include "tariff/mesh/read_proof.h"
+
 namespace tariff {
 namespace {
 
@@ -75,7 +78,9 @@ void RouterRole::SendUp(Time now, const wire::Message& message) {
 }
 
 void RouterRole::OnUplinkMessage(Time now, Peer& peer, const wire::Message& message) {
-  if (message.has_read_request()) return Ask(now, {peer.link, message.read_request().id()});
+  if (message.has_read_request())
+    return Ask(
+        now, {peer.link, message.read_request().id(), message.read_request().nonce().substr(0, kNonceBytes)});
   if (peer.Is(wire::Hello::HOST)) return;
   if (message.has_cell_report() || message.has_gateway_report() || message.has_holding())
     SendToCoordinators(now, message);
@@ -85,17 +90,22 @@ void RouterRole::OnUplinkMessage(Time now, Peer& peer, const wire::Message& mess
         SendCopy(*to, message);
     }
   }
-  if (message.has_read_reply() && !served_.empty() && message.read_reply().id() == read_id_ && snapshot() &&
-      Version{message.read_reply().version()} <= version()) {
-    message.read_reply().partial() ? OnPartialRead(now) : FinishRead(now);
-  }
+  if (message.has_read_reply()) OnReadReply(now, message.read_reply());
+}
+
+void RouterRole::OnReadReply(Time now, const wire::ReadReply& reply) {
+  if (served_.empty() || reply.id() != read_id_ || !snapshot()) return;
+  if (Version{std::max(reply.version(), reply.proof().version())} > version()) return;
+  if (reply.proof().fleet() != self().fleet() || !IsProven(network().notary(), nonces_->root(), reply))
+    return;
+  reply.partial() ? OnPartialRead(now, reply) : FinishRead(now, reply);
 }
 
 void RouterRole::Read(Time now) {
   // The answer to a read that is under way may be as old as the node's own version.
   waiting_.insert(waiting_.begin(), served_.begin(), served_.end());
   served_.clear();
-  Ask(now, {});
+  Ask(now, {.nonce = SecretFor(absl::StrCat("read ", ++own_reads_))});
 }
 
 void RouterRole::Ask(Time now, Asker asker) {
@@ -103,7 +113,7 @@ void RouterRole::Ask(Time now, Asker asker) {
   std::erase_if(waiting_, [&](const Asker& other) {
     return other.link == asker.link || (other.link != LinkId{} && FindPeer(other.link) == nullptr);
   });
-  waiting_.push_back(asker);
+  waiting_.push_back(std::move(asker));
   if (served_.empty()) StartRead(now);
 }
 
@@ -111,6 +121,10 @@ void RouterRole::StartRead(Time now) {
   served_ = std::exchange(waiting_, {});
   read_id_ = random_.Next();
   retry_at_ = served_.empty() ? kNever : now;
+  if (served_.empty()) return;
+  std::vector<std::string> nonces(served_.size());
+  std::ranges::transform(served_, nonces.begin(), &Asker::nonce);
+  nonces_.emplace(std::move(nonces));
   OnUplinkTick(now);
 }
 
@@ -125,20 +139,25 @@ void RouterRole::OnUplinkTick(Time now) {
   if (uplink == nullptr) return;
   wire::Message message;
   message.mutable_read_request()->set_id(read_id_);
+  message.mutable_read_request()->set_nonce(nonces_->root());
   Send(*uplink, std::move(message));
 }
 
-void RouterRole::FinishRead(Time now, bool partial) {
-  for (const Asker& asker : std::exchange(served_, {})) {
+void RouterRole::FinishRead(Time now, const wire::ReadReply& reply) {
+  const MerkleTree nonces = *std::exchange(nonces_, std::nullopt);
+  for (size_t leaf = 0; const Asker& asker : std::exchange(served_, {})) {
+    MerkleTree::Path path = nonces.PathFrom(leaf++);
     if (asker.link == LinkId{}) {
       OnRead(now);
     } else if (Peer* peer = FindPeer(asker.link)) {
       // A host asks only once, and cannot use a reply whose version it lacks.
       Offer(*peer);
       wire::Message message;
-      message.mutable_read_reply()->set_id(asker.id);
-      message.mutable_read_reply()->set_version(Number(version()));
-      message.mutable_read_reply()->set_partial(partial);
+      wire::ReadReply& passed = *message.mutable_read_reply() = reply;
+      passed.set_id(asker.id);
+      passed.set_version(Number(version()));
+      path.MergeFrom(reply.proof().signature().path());
+      *passed.mutable_proof()->mutable_signature()->mutable_path() = std::move(path);
       Send(*peer, std::move(message));
     }
   }

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "tariff/economy/random.h"
 #include "tariff/mesh/mesh_role.h"
+#include "tariff/policy/merkle_tree.h"
 #include "tariff/policy/shared_deadline.h"
 
 namespace tariff {
@@ -40,15 +42,15 @@ class RouterRole : public MeshRole {
   // The node's version is now at least any that a router had before Read.
   virtual void OnRead(Time /*now*/) {}
   // It is at least that of half of the coordinators. The read goes on.
-  virtual void OnPartialRead(Time /*now*/) {}
+  virtual void OnPartialRead(Time /*now*/, const wire::ReadReply& /*reply*/) {}
 
   // It may have to report and read through that neighbour.
   bool ReliesOn(Time now, const Peer& peer) const final {
     return peer.beat.reaches_control() && IsApart(now);
   }
 
-  // Answers those who asked, and starts the next read.
-  void FinishRead(Time now, bool partial = false);
+  // Passes the reply on to those who asked, and starts the next read.
+  void FinishRead(Time now, const wire::ReadReply& reply);
   void SendToCoordinators(Time now, const wire::Message& report);
 
   // Handles reads, and passes reports, holdings and grants on. Ignores anything else.
@@ -60,10 +62,12 @@ class RouterRole : public MeshRole {
   struct Asker {
     LinkId link{};  // 0 for this node
     uint64_t id = 0;
+    std::string nonce;
   };
 
   void Ask(Time now, Asker asker);
   void StartRead(Time now);
+  void OnReadReply(Time now, const wire::ReadReply& reply);
   // Takes turns among coordinators that reach the store, or else among neighbours that reach one.
   Peer* PickUplink(Time now);
   // Among neighbours in other regions that reach one.
@@ -75,6 +79,9 @@ class RouterRole : public MeshRole {
   // A read serves only those who asked before it started.
   std::vector<Asker> served_;
   std::vector<Asker> waiting_;
+  // Of the nonces of `served_`, unless that is empty.
+  std::optional<MerkleTree> nonces_;
+  uint64_t own_reads_ = 0;
   Time retry_at_ = kNever;
 };
 

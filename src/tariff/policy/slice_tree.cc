@@ -1,7 +1,5 @@
 #include "tariff/policy/slice_tree.h"
 
-#include <algorithm>
-
 #include "absl/strings/str_cat.h"
 #include "tariff/policy/digest.h"
 
@@ -17,9 +15,10 @@ std::string LeafOf(const Snapshot& state, int region) {
   return Digest({"region", state.policy().regions(region).name(), pools});
 }
 
-// Either way round, so a path need not say on which side it runs.
-std::string Join(const std::string& one, const std::string& other) {
-  return Digest({"pair", std::min(one, other), std::max(one, other)});
+std::vector<std::string> LeavesOf(const Snapshot& whole) {
+  std::vector<std::string> leaves(whole.policy().regions_size());
+  for (int region = 0; region < std::ssize(leaves); ++region) leaves[region] = LeafOf(whole, region);
+  return leaves;
 }
 
 // Adds what all slices share, which is everything but their leaf.
@@ -32,32 +31,12 @@ std::string Crown(const Snapshot& slice, const std::string& leaves) {
 
 }  // namespace
 
-SliceTree::SliceTree(const Snapshot& whole) {
-  const int regions = whole.policy().regions_size();
-  std::vector<std::string> level;
-  level.reserve(regions);
-  for (int region = 0; region < regions; ++region) level.push_back(LeafOf(whole, region));
-  while (level.size() > 1) {
-    const std::vector<std::string>& below = levels_.emplace_back(std::exchange(level, {}));
-    for (size_t at = 0; at < below.size(); at += 2)
-      level.push_back(at + 1 < below.size() ? Join(below[at], below[at + 1]) : below[at]);
-  }
-  root_ = Crown(*whole.SliceFor(0), level.front());
-}
-
-SliceTree::Path SliceTree::PathFrom(int region) const {
-  Path path;
-  for (auto at = static_cast<size_t>(region); const std::vector<std::string>& level : levels_) {
-    if ((at ^ 1) < level.size()) *path.Add() = level[at ^ 1];
-    at /= 2;
-  }
-  return path;
-}
+SliceTree::SliceTree(const Snapshot& whole)
+    : regions_(LeavesOf(whole)), root_(Crown(*whole.SliceFor(0), regions_.root())) {}
 
 std::string SliceTree::RootOf(const Snapshot& slice, const Path& path) {
-  std::string leaves = LeafOf(slice, static_cast<int>(slice.state().slice_region()));
-  for (const std::string& neighbour : path) leaves = Join(leaves, neighbour);
-  return Crown(slice, leaves);
+  return Crown(slice,
+               MerkleTree::RootOf(LeafOf(slice, static_cast<int>(slice.state().slice_region())), path));
 }
 
 }  // namespace tariff

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "tariff/policy/merkle_tree.h"
 #include "tariff/policy/snapshot.h"
 
 namespace tariff {
@@ -11,18 +12,17 @@ namespace tariff {
 // its own. Coordinators and matchers each build it, so all releases must cut slices alike.
 class SliceTree {
  public:
-  using Path = google::protobuf::RepeatedPtrField<std::string>;
+  using Path = MerkleTree::Path;
 
   explicit SliceTree(const Snapshot& whole);
 
   const std::string& root() const { return root_; }
-  Path PathFrom(int region) const;
+  Path PathFrom(int region) const { return regions_.PathFrom(region); }
   // The root of the tree that this slice and path are from.
   static std::string RootOf(const Snapshot& slice, const Path& path);
 
  private:
-  // From the regions' digests up. A last one without a neighbour moves up as it is.
-  std::vector<std::vector<std::string>> levels_;
+  MerkleTree regions_;
   std::string root_;
 };
 

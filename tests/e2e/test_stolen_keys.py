@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 from contextlib import closing
+from urllib.request import urlopen
 
 import pytest
 
@@ -30,7 +31,7 @@ class KeyedFleet(ExampleFleet):
     def tariff(self, *words):
         return subprocess.run([TARIFF, *words], capture_output=True, text=True, timeout=60).stdout
 
-    def run_host(self, name, number, key):
+    def run_host(self, name, number, key, *flags):
         """`key` is a folder within the fleet's credentials."""
         own = self.folder / f"{name}-certs"
         own.mkdir()
@@ -38,7 +39,13 @@ class KeyedFleet(ExampleFleet):
             shutil.copy(file, own)
         place = [*PLACE, "--matchers", f"{self.ip}:7410,{self.ip}:7411"]
         place += [] if number is None else ["--number", number]
-        return self.spawn(name, TARIFF, "host", *place, "--ranker", "fennel", "--certs", own)
+        return self.spawn(name, TARIFF, "host", *place, "--ranker", "fennel", "--certs", own, *flags)
+
+    def answers_at(self, port):
+        """By the host that has its pages there."""
+        with urlopen(f"http://{self.ip}:{port}/metrics", timeout=60) as page:
+            lines = page.read().decode().splitlines()
+        return next(float(line.split()[1]) for line in lines if line.startswith("tariff_host_answers_total "))
 
     def log(self, name):
         return (self.folder.parent / f"{name}.log").read_text()
@@ -71,6 +78,18 @@ def test_a_host_takes_its_name_from_its_own_key(keyed, name):
     keyed.run_host("host", None, f"host/local/standard/{name}")
     assert wait_for(keyed.answering_host, "an answer") == f"local/standard/{name}"
     assert f"this host is local/standard/{name}" in keyed.log("host")
+
+
+def test_a_second_host_with_the_shared_key_answers_in_a_name_only_once_the_first_has_gone(keyed):
+    first = keyed.run_host("first", 0, ".")
+    wait_for(keyed.answering_host, "an answer")
+    keyed.run_host("second", 0, ".", "--http", f"{keyed.ip}:7490")
+    wait_for(lambda: "has the same identity" in keyed.log("second"), "both to be linked")
+    for _ in range(20):
+        wait_for(keyed.answering_host, "an answer")
+    assert keyed.answers_at(7490) == 0
+    first.kill()
+    wait_for(lambda: keyed.answering_host() and keyed.answers_at(7490) > 0, "its successor's answer")
 
 
 def test_revoking_the_shared_key_puts_its_holder_out_without_a_restart(keyed):

@@ -105,7 +105,8 @@ void CellMap::Seat() {
     peer->zone = region == home_ ? 0 : 1;
     const wire::CellLoad& load = peer->beat.cell();
     if (load.stands_by_for().empty()) {
-      regions_[region].cells[place].matchers[0] = peer;
+      // A later link in its name does not displace the first.
+      if (Peer*& own = regions_[region].cells[place].matchers[0]; own == nullptr) own = peer;
       continue;
     }
     const auto owner = by_name_.find(standbys_[peer->link] = load.stands_by_for());

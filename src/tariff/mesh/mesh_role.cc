@@ -47,11 +47,19 @@ bool MayActAs(Credential::Kind credential, wire::Hello::Kind kind) {
   }
 }
 
+bool IsControl(wire::Hello::Kind kind) {
+  return kind == wire::Hello::COORDINATOR || kind == wire::Hello::RELAY;
+}
+
 // Hosts do not speak for the store, and routers' word must not reach it through a coordinator.
 bool PassesVersions(wire::Hello::Kind from, wire::Hello::Kind to) {
   if (to == wire::Hello::HOST) return from == wire::Hello::MATCHER;
-  const bool upwards = to == wire::Hello::COORDINATOR || to == wire::Hello::RELAY;
-  return upwards ? from == wire::Hello::COORDINATOR : from != wire::Hello::HOST;
+  return IsControl(to) ? from == wire::Hello::COORDINATOR : from != wire::Hello::HOST;
+}
+
+// Matchers keep hosts' names, and the control plane keeps routers'.
+bool KeepsNameOf(wire::Hello::Kind self, const Peer& peer) {
+  return IsControl(self) ? peer.credential.kind == Credential::Kind::kRouter : peer.Is(wire::Hello::HOST);
 }
 
 std::string SecretOf(Notary* notary, uint64_t seed) {
@@ -102,6 +110,8 @@ void MeshRole::Greet(Time now, Link& link) {
   *message.mutable_hello() = self_;
   message.mutable_hello()->set_version(Number(version()));
   message.mutable_hello()->set_sent_us(Stamp(now));
+  const std::string token = SecretFor(absl::StrCat("token ", static_cast<int>(link.peer.credential.kind)));
+  message.mutable_hello()->set_token(std::hash<std::string>()(token));
   Send(link.peer, std::move(message));
   if (link.heard) Admit(now, link);
 }
@@ -137,6 +147,7 @@ void MeshRole::Forget(Time now, LinkId link) {
   if (!node || !node.mapped()->up) return;
   std::erase(peers_, &node.mapped()->peer);
   std::erase(coordinators_, &node.mapped()->peer);
+  names_.Leave(node.mapped()->peer);
   OnPeerDown(now, node.mapped()->peer);
 }
 
@@ -178,7 +189,16 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
     peer.beat = message.beat();
     OnBeat(now, peer);
   }
+  if (peer.namesake ? !message.has_read_request() : IsInAnothersName(now, peer, message)) return;
   OnPeerMessage(now, peer, std::move(message));
+}
+
+// A router passes on only what a neighbour says of itself.
+bool MeshRole::IsInAnothersName(Time now, const Peer& peer, const wire::Message& message) const {
+  const std::string* subject = SubjectOf(message);
+  if (subject == nullptr || peer.IsControl()) return false;
+  if (!IsControl(self_.kind())) return *subject != peer.hello.name() || *subject == self_.name();
+  return *subject != peer.hello.name() && names_.SpeaksForItself(now, *subject);
 }
 
 void MeshRole::OnBeat(Time now, Peer& peer) {
@@ -234,6 +254,7 @@ void MeshRole::Admit(Time now, Link& link) {
   peer.heard_at = now;
   std::erase(greeting_, peer.link);
   peers_.push_back(&peer);
+  if (KeepsNameOf(self_.kind(), peer)) names_.Enter(peer);
   if (self_.kind() == wire::Hello::COORDINATOR ? peer.Is(wire::Hello::COORDINATOR) : peer.IsControl())
     coordinators_.push_back(&peer);
   Offer(peer);
@@ -546,6 +567,9 @@ void MeshRole::Sweep(Time now) {
     }
   }
   for (const LinkId link : dead) Drop(now, link);
+  for (Peer* peer : names_.Probe(now)) SendBeat(now, *peer, /*urgent=*/true);
+  for (const LinkId link : names_.TakeOusted())
+    Refuse(now, link, "an earlier process in its name answers again");
   SettleDoubts(now);
   const auto lapsed = [&](const auto& doubt) { return now - doubt.second.since >= kLongestDoubt; };
   for (auto found = std::ranges::find_if(doubts_, lapsed); found != doubts_.end();

@@ -11,6 +11,7 @@
 #include "tariff/mesh/dialer.h"
 #include "tariff/mesh/layouts.h"
 #include "tariff/mesh/link_map.h"
+#include "tariff/mesh/name_claims.h"
 #include "tariff/mesh/signatures.h"
 #include "tariff/mesh/upstream.h"
 
@@ -38,6 +39,9 @@ struct Peer : Upstream {
   // What that beat wished for, and whether another waits for its turn.
   Duration wished_period = kBeatPeriod;
   bool beat_waits = false;
+  // Another process holds its name here. It is sent versions and may read, but the role hears nothing else of
+  // it.
+  bool namesake = false;
   // Work read from it, and the first answers that it is owed.
   uint64_t received = 0;
   Pulser pulser;
@@ -48,6 +52,8 @@ struct Peer : Upstream {
   bool Is(wire::Hello::Kind kind) const { return hello.kind() == kind; }
   // Of a host: the latest that it has stated.
   const wire::LineageTip& tip() const { return beat.has_tip() ? beat.tip() : hello.tip(); }
+  // Beats and reports each come at least twice a second over a link that reports depend on.
+  bool IsFresh(Time now) const { return now - heard_at < FromMillis(600); }
   bool IsControl() const { return Is(wire::Hello::COORDINATOR) || Is(wire::Hello::RELAY); }
 };
 
@@ -222,6 +228,8 @@ class MeshRole : public virtual Role {
   // Closes the link if `fleet` is known, and is not this node's.
   bool RefuseStranger(Time now, LinkId link, uint64_t fleet);
   void Forget(Time now, LinkId link);
+  // Whether it is a report or a holding in a name that this peer may not use.
+  bool IsInAnothersName(Time now, const Peer& peer, const wire::Message& message) const;
   void Sweep(Time now);
   void SweepLink(Time now, Peer& peer);
   void SendWaitingBeats(Time now);
@@ -236,6 +244,7 @@ class MeshRole : public virtual Role {
   SnapshotPtr snapshot_;
   Signatures signatures_;
   std::map<LinkId, Doubt> doubts_;
+  NameClaims names_;
   Layouts layouts_;
   Dialer dialer_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;

@@ -8,14 +8,11 @@
 namespace tariff {
 namespace {
 
-constexpr Duration kFresh = FromMillis(600);
 constexpr Duration kReadRetry = FromMillis(300);
 constexpr Duration kUplinkRetry = FromMillis(50);
 
-bool IsFresh(Time now, const Peer& peer) { return now - peer.heard_at < kFresh; }
-
 bool Leads(Time now, const Peer& peer) {
-  return !peer.Is(wire::Hello::HOST) && peer.beat.reaches_control() && IsFresh(now, peer);
+  return !peer.Is(wire::Hello::HOST) && peer.beat.reaches_control() && peer.IsFresh(now);
 }
 
 }  // namespace
@@ -52,7 +49,7 @@ Peer* RouterRole::PickAbroad(Time now) {
 
 void RouterRole::SendToCoordinators(Time now, const wire::Message& report) {
   for (const Peer* peer : coordinators()) {
-    if (IsFresh(now, *peer)) SendCopy(*peer, report);
+    if (peer->IsFresh(now)) SendCopy(*peer, report);
   }
 }
 
@@ -82,8 +79,7 @@ void RouterRole::OnUplinkMessage(Time now, Peer& peer, const wire::Message& mess
     return Ask(
         now, {peer.link, message.read_request().id(), message.read_request().nonce().substr(0, kNonceBytes)});
   if (peer.Is(wire::Hello::HOST)) return;
-  if (message.has_cell_report() || message.has_gateway_report() || message.has_holding())
-    SendToCoordinators(now, message);
+  if (SubjectOf(message) != nullptr) SendToCoordinators(now, message);
   if (message.has_grant()) {
     for (const Peer* to : peers()) {
       if (to->Is(wire::Hello::MATCHER) && to->hello.name() == message.grant().matcher())
@@ -133,7 +129,7 @@ void RouterRole::OnUplinkTick(Time now) {
   const Peer* uplink = PickUplink(now);
   // A coordinator that has caught up may at least give a partial read.
   for (const Peer* peer : coordinators()) {
-    if (uplink == nullptr && peer->beat.vouches() && IsFresh(now, *peer)) uplink = peer;
+    if (uplink == nullptr && peer->beat.vouches() && peer->IsFresh(now)) uplink = peer;
   }
   retry_at_ = now + (uplink != nullptr ? kReadRetry : kUplinkRetry);
   if (uplink == nullptr) return;

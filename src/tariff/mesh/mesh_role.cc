@@ -62,11 +62,6 @@ bool KeepsNameOf(wire::Hello::Kind self, const Peer& peer) {
   return IsControl(self) ? peer.credential.kind == Credential::Kind::kRouter : peer.Is(wire::Hello::HOST);
 }
 
-std::string SecretOf(Notary* notary, uint64_t seed) {
-  std::string secret = notary != nullptr ? notary->Secret() : "";
-  return secret.empty() ? absl::StrCat(seed) : secret;
-}
-
 }  // namespace
 
 std::string FleetName(uint64_t fleet) { return absl::StrCat("fleet ", absl::Hex(fleet, absl::kZeroPad16)); }
@@ -74,10 +69,11 @@ std::string FleetName(uint64_t fleet) { return absl::StrCat("fleet ", absl::Hex(
 MeshRole::MeshRole(Network& network, wire::Hello self, uint64_t seed)
     : network_(network),
       self_(std::move(self)),
-      secret_(SecretOf(network.notary(), seed)),
+      secret_(network.notary() != nullptr ? network.notary()->Secret() : ""),
       signatures_(network.notary(), self_.kind()),
       dialer_(network, seed) {
   self_.set_protocol(kProtocol);
+  if (secret_.empty()) secret_ = absl::StrCat(seed);
 }
 
 std::string MeshRole::SecretFor(std::string_view purpose) const { return Digest({purpose, secret_}); }

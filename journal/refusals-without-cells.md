@@ -43,7 +43,19 @@ Nearly every rule that sends one more message hurt a fleet that lacks processor 
 - **Uncapped hosts ask their matcher as soon as another sends them work,** so that a shard moves together. Four tests of starved or sluggish fleets failed.
 - **A pool's slow hosts come before another class's fit ones.** It mended the paused hosts, but would keep a budget on hosts that are ten times slower.
 - **A host that waits for a sublease says that it is blocked,** so that gateways go abroad. Seed 520103's events refused 1 on four seeds, where they had refused 49. But a blocked host counts as full,
-  and 5 of 58 new seeds named the hard limit falsely. We did not prove the link. It needs a signal of its own.
+  and 5 of 58 new seeds named the hard limit falsely. That was a wrong guess, since 5 do without it too. It is worth trying again.
+
+## Random faults
+
+    tariff lab simulate scenarios/fleets --seeds 610001..611000 --no-scoring
+
+The aim of 20 failing seeds in 1,000 is far from met, and the count has not clearly fallen. We had processor time for few seeds. The new ones ran after the mends of [double faults](double-faults.md) too.
+
+| seeds | failed before | after | |
+| --- | --- | --- | --- |
+| 145 of the 171, less those of a lost planner | 145 | 102 | Before the last two changes. Some pass by chance, since we chose them for failing. |
+| 118 new ones, from 610001 and 620001 | | 21 | None is late, lost, reverted or overspent. |
+| the first 49 of those | 15 | 11 | Refusals without cause rose from 545 to 1,366. The mean share was 0.776, and is 0.779. Only 610030 newly fails. |
 
 ## What remains
 

@@ -1,7 +1,9 @@
 #include "tariff/budget/apportion.h"
 
+#include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 #include <vector>
 
 #include "tariff/budget/divide.h"
@@ -21,11 +23,29 @@ struct RegionDemand {
 // What live matchers may have.
 double Pool(Time now, const Giver& giver) { return giver.lanes() - giver.Withheld(now); }
 
-RegionDemand DemandOf(Time now, const RegionBudget& region, std::span<const Giver::Bidder> of_fleet) {
+// A giver that has yet to hear a matcher leaves that one's share out of its pool. So the matcher does not bid
+// for the rest, and keeps what it has from the other giver. Both lists are in order of name.
+void HoldUnheard(Giver& giver, std::vector<Giver::Bidder>& bidders, std::span<const Giver::Bidder> heard) {
+  std::erase_if(bidders, [&](const Giver::Bidder& bidder) {
+    if (std::ranges::binary_search(heard, bidder.matcher, {}, &Giver::Bidder::matcher)) return false;
+    giver.Aim(bidder.matcher, bidder.held, bidder.floor);
+    return true;
+  });
+}
+
+RegionDemand DemandOf(Time now, const RegionBudget& region, Giver* fleet,
+                      std::span<const Giver::Bidder> of_fleet) {
   RegionDemand demand;
-  if (region.giver != nullptr) demand.bidders = region.giver->Bidders(now);
   for (const Giver::Bidder& bidder : of_fleet) {
-    if (region.giver == nullptr && bidder.region == region.name) demand.bidders.push_back(bidder);
+    if (bidder.region == region.name) demand.bidders.push_back(bidder);
+  }
+  if (region.giver != nullptr) {
+    std::vector<Giver::Bidder> own = region.giver->Bidders(now);
+    if (fleet != nullptr) {
+      HoldUnheard(*fleet, demand.bidders, own);
+      HoldUnheard(*region.giver, own, demand.bidders);
+    }
+    demand.bidders = std::move(own);
   }
   demand.claim.weight = region.wish;
   for (const Giver::Bidder& bidder : demand.bidders) {
@@ -81,7 +101,8 @@ void Apportion(Time now, Giver* fleet, std::span<const RegionBudget> regions) {
   double waiting = 0;
   double pool = 0;
   for (const RegionBudget& region : regions) {
-    const Claim& claim = claims.emplace_back(demands.emplace_back(DemandOf(now, region, of_fleet)).claim);
+    const Claim& claim =
+        claims.emplace_back(demands.emplace_back(DemandOf(now, region, fleet, of_fleet)).claim);
     need += demands.back().need;
     waiting += demands.back().waiting;
     pool += claim.most;

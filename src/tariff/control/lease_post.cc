@@ -20,7 +20,7 @@ bool LeasePost::OnHolding(Time now, LinkId from, const wire::Holding& holding) {
   if (ways_.size() >= kMostWays && !ways_.contains(key)) return false;
   Way& way = ways_[key];
   if (way.process != holding.process() || way.number < holding.number()) {
-    way = {holding.process(), holding.number(), now, {from}, way.passed};
+    way = {holding.process(), holding.number(), now, {from}, way.giver, way.serial};
     return true;
   }
   if (way.number == holding.number() && way.links.size() < kMostLinks &&
@@ -32,11 +32,10 @@ bool LeasePost::OnHolding(Time now, LinkId from, const wire::Holding& holding) {
 void LeasePost::PassDown(const wire::Message& message) {
   const wire::Grant& grant = message.grant();
   const auto way = ways_.find({grant.matcher(), grant.cap().fleet()});
-  const std::pair order(grant.epoch(), grant.serial());
-  if (way == ways_.end()) return;
-  auto& passed = way->second.passed;
-  if (order.first == passed.first && order.second <= passed.second) return;
-  passed = order;
+  const std::pair giver(grant.epoch(), grant.cap().since());
+  if (way == ways_.end() || (giver == way->second.giver && grant.serial() <= way->second.serial)) return;
+  way->second.giver = giver;
+  way->second.serial = grant.serial();
   for (const LinkId link : way->second.links) {
     if (const Peer* peer = mesh_.FindPeer(link)) mesh_.SendCopy(*peer, message);
   }

@@ -26,8 +26,9 @@ class LeasePost {
     uint64_t number = 0;
     Time used_at;
     absl::InlinedVector<LinkId, kMostLinks> links;
-    // The epoch and serial of the last grant.
-    std::pair<uint64_t, uint64_t> passed;
+    // The last grant's giver, as its epoch and its cap's start, and its serial. Each giver counts from 1.
+    std::pair<uint64_t, uint64_t> giver;
+    uint64_t serial = 0;
   };
 
   MeshRole& mesh_;

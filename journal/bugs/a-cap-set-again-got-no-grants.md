@@ -14,3 +14,6 @@ The other regions kept only their opening floors, which end after 15 minutes.
 **Fix.** A copy must have the same cap too. A matcher that only one of its two givers has heard keeps what it has.
 
 **Tests.** `OverlappingCaps.*`.
+
+**A test rested on it.** In `KnownBugOfFloors.ALostRegionTakesMore*`, the dropped grants were those that make up for a silent region which may have heard the lift. The others so spent over 4.5 lanes, where only 3.6 are safe.
+With 11 s between the changes, the unmended code also spent 3.6. The test now expects that figure.

@@ -14,7 +14,9 @@ TEST(KnownBugOfFloors, ALostRegionTakesMoreWhenTheBudgetIsLiftedAndPutBack) {
     trial.Edit([share = budget](wire::Policy& policy) { policy.set_fleet_budget(share); });
   }
   trial.run().Finish();
-  EXPECT_GT(trial.Lanes(17s, 20s), 0.85 * trial.Lanes(7s, 9s));
+  // The north may have heard the lift and missed the cut, so the others leave it all that its hosts can
+  // spend.
+  EXPECT_NEAR(trial.Lanes(17s, 20s), 9 - 5.4, 0.05 * 3.6);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(trial.Lanes(17s, 20s), 0.95 * trial.Lanes(7s, 9s)), "Lanes");
 }
 

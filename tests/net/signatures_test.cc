@@ -162,9 +162,8 @@ TEST_F(Signing, NoPartOfAVersionOrASliceCanBeChanged) {
       EXPECT_THAT(Verdict(Edited(genuine, edit)), HasSubstr("not what was signed"));
     EXPECT_THAT(Verdict(genuine->With({})), HasSubstr("no signature"));
   }
-  EXPECT_THAT(
-      Verdict(Edited(matcher_.Whole(), [](wire::State& state) { state.mutable_caps(0)->set_since(9); })),
-      HasSubstr("not what was signed"));
+  EXPECT_THAT(Verdict(Edited(matcher_.Whole(), [](wire::State& state) { state.add_caps()->set_since(9); })),
+              HasSubstr("not what was signed"));
 }
 
 TEST_F(Signing, ASliceCannotBringACell) {

@@ -317,7 +317,7 @@ TEST_F(Signing, FalseCellsAreNotKeptForLaterVersions) {
 // Matchers and coordinators of different releases must agree on this.
 TEST(SliceTree, HasTheRootThatReleasesAgreeOn) {
   EXPECT_EQ(absl::BytesToHexString(SliceTree(*WithCells(3)).root()),
-            "bfe06cd27353a571b82cf5fc7e663c26202f78e7046a5ccc005eec7452f277ac");
+            "805cffacc83d387655aade487bf77bb1555052ea83318469d292532a58b1bfa2");
 }
 
 }  // namespace

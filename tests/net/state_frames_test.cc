@@ -160,8 +160,9 @@ TEST(StateFrames, WhatIsSignedCoversTheProducts) {
 }
 
 TEST(StateFrames, AReleaseWithoutProductsWouldRefuseThem) {
-  EXPECT_NE(Packing::OutlineIn(ManyProducts(1)->Record()).value().format(), kStateFormat);
-  EXPECT_NE(ManyProducts(1)->SliceFor(0)->state().format(), kStateFormat);
+  constexpr uint32_t kItsFormat = 1;
+  EXPECT_NE(Packing::OutlineIn(ManyProducts(1)->Record()).value().format(), kItsFormat);
+  EXPECT_NE(ManyProducts(1)->SliceFor(0)->state().format(), kItsFormat);
 }
 
 }  // namespace

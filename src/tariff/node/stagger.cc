@@ -50,7 +50,7 @@ Duration IdleTime(std::string_view stat, const cpu_set_t& cores) {
 }
 
 Duration PauseServed(Duration span, Duration idle, int cores) {
-  return span + std::max(idle - FromSeconds(kReserve * cores * Seconds(span)), Duration::zero());
+  return span + std::max(idle - std::chrono::round<Duration>(kReserve * cores * span), Duration::zero());
 }
 
 void StaggerStart() {

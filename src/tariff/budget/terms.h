@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <vector>
 
-#include "absl/container/inlined_vector.h"
 #include "tariff/economy/meter.h"
 #include "tariff/economy/units.h"
 
@@ -116,7 +116,7 @@ class Outstanding {
     entries_.erase(std::remove_if(entries_.begin(), entries_.end(), test), entries_.end());
   }
 
-  absl::InlinedVector<Entry, 2> entries_;
+  std::vector<Entry> entries_;
 };
 
 }  // namespace tariff::budget

@@ -14,13 +14,13 @@ namespace tariff {
 class HitRates {
  public:
   // Ages count in quarter octaves from 64 ms, which reaches to an hour.
-  enum class Age : uint8_t { kNever, kPending };
+  enum class Age : uint8_t { kNone, kPending };
   static Age AgeOf(Duration age) {
     const float steps = 4 * std::log2(std::max(Millis(age) / 64, 1.F));
     return Age{static_cast<uint8_t>(std::min(2 + static_cast<int>(steps), kAges - 1))};
   }
 
-  float At(Age age) const { return age == Age::kNever ? 0 : rates_[static_cast<size_t>(age)].hits; }
+  float At(Age age) const { return age == Age::kNone ? 0 : rates_[static_cast<size_t>(age)].hits; }
   void Observe(Age age, bool warm) {
     Rate& rate = rates_[static_cast<size_t>(age)];
     rate.count = std::min(rate.count + 1, kRemembered);

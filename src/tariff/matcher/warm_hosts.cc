@@ -64,9 +64,9 @@ void WarmHosts::Count(Time now, Product& product, Visit& visit) {
 }
 
 Age WarmHosts::AgeOf(Time now, const Visit::Run& run, const ProductView& product) const {
-  if (!pools_.IsAt(run.link, run.pool, run.host)) return Age::kNever;
+  if (!pools_.IsAt(run.link, run.pool, run.host)) return Age::kNone;
   if (!run.pending) return HitRates::AgeOf(now - run.at);
-  return now < run.at + product.pipeline->deadline() ? Age::kPending : Age::kNever;
+  return now < run.at + product.pipeline->deadline() ? Age::kPending : Age::kNone;
 }
 
 void WarmHosts::Inherit(Time now, LinkId host, const Match& place, wire::WarmKeys keys) {
@@ -154,8 +154,8 @@ void WarmHosts::OnMatch(Time now, Order& order, const ProductView& product) {
   order.ages = {};
   const HitRates& hits = products_.at(order.layout).hits;
   for (const Visit::Run& run : visit.runs) {
-    const Age age = run.link == link ? AgeOf(now, run, product) : Age::kNever;
-    for (int scorer = 0; age != Age::kNever && scorer < scorers; ++scorer) {
+    const Age age = run.link == link ? AgeOf(now, run, product) : Age::kNone;
+    for (int scorer = 0; age != Age::kNone && scorer < scorers; ++scorer) {
       if (Has(run.scorers, scorer) && hits.At(age) >= hits.At(order.ages[scorer])) order.ages[scorer] = age;
     }
   }

@@ -71,7 +71,7 @@ class WarmHosts {
   // Files a few of the newest. All at once would stall a matcher just as it takes over.
   void FileInherited();
   static void Count(Time now, Product& product, Visit& visit);
-  // kNever if the run says nothing any more.
+  // kNone if the run says nothing any more.
   HitRates::Age AgeOf(Time now, const Visit::Run& run, const ProductView& product) const;
   void Learn(Time now, const Order& order, LinkId host, const wire::Reply& reply);
   void LearnSaving(Time now, const Order& order, const Stock& stock, std::span<const Stage> stages,

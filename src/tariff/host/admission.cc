@@ -17,12 +17,14 @@ constexpr Compute kMostQueueOverrun{4};
 constexpr float kBusyRequests = 2;
 constexpr size_t kMaxJobs = 4096;
 
+float Faded(float baseline_load, Duration idle) {
+  return baseline_load * std::exp(-static_cast<float>(Seconds(idle)) / kBaselineMemorySeconds);
+}
+
 }  // namespace
 
 void Scheduler::NoteBaseline(Time now, Compute cost) {
-  const auto idle = static_cast<float>(Seconds(now - baseline_at_));
-  baseline_load_ = baseline_load_ * std::exp(-idle / kBaselineMemorySeconds) +
-                   cost.amount * 1e-3F / kBaselineMemorySeconds;
+  baseline_load_ = Faded(baseline_load_, now - baseline_at_) + cost.amount * 1e-3F / kBaselineMemorySeconds;
   baseline_at_ = now;
   typical_baseline_ += (cost - typical_baseline_) * 0.1F;
 }
@@ -96,7 +98,8 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
   MeterStatements(now, job);
   if (trial) ProbeBaseline(now, *job);
   ProbeStaleScorers(now, *job);
-  busy_ = baseline_load_ * Millis(WritePeriod(deadline_)) > kBusyRequests * typical_baseline_.amount;
+  busy_ = Faded(baseline_load_, now - baseline_at_) * Millis(WritePeriod(deadline_)) >
+          kBusyRequests * typical_baseline_.amount;
   job->Arrive(now, busy_);
   jobs_.Add(job);
   if (const std::optional<Ledger::Refusal> why = Misfit(now, *job, may_bounce)) {

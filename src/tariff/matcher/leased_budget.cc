@@ -106,6 +106,11 @@ class LeasedBudget final : public HostsBudget {
 
   const Snapshot& snapshot() const { return *matcher_.snapshot(); }
   double Need() const { return std::max(need_, lasting_need_); }
+  // The means start from zero, and are still short when the need is first known. A crew outlasts that.
+  double UnbiasedNeed(Time now) const {
+    const Duration measured = now - need_known_at_ + 2 * kNeedRises;
+    return Need() / (1 - std::exp(-Seconds(measured) / Seconds(kNeedRises)));
+  }
   // Visits each host of the roster that has a session.
   template <class Visit>
   void ForEachLessee(Visit visit);
@@ -361,7 +366,7 @@ std::vector<CrewPool> LeasedBudget::Pools(Time now, double lanes) const {
   const wire::Plan::Region& plan =
       region ? snapshot().plan().regions(*region) : wire::Plan::Region::default_instance();
   const std::vector<double> wishes = WishesOf(roster_.pools(), snapshot(), plan);
-  double exposed = now < need_known_at_ || lanes <= 0 ? 0 : MostExposed(Need() / lanes, lanes);
+  double exposed = now < need_known_at_ || lanes <= 0 ? 0 : MostExposed(UnbiasedNeed(now) / lanes, lanes);
   const auto members =
       std::ranges::count_if(lessees_, [](const auto& linked) { return linked.second.member; });
   if (now < joined_at_ + 2 * kNeedRises && members > 0) exposed = lanes / static_cast<double>(members);

@@ -10,4 +10,7 @@
 
 **Before any traffic** there was no warning, since nothing says how much will come. Every cut now draws one there, which states the lanes that are left.
 
+**The test once relied on a lucky plan.** It gave the forecast only the stored plan, whose demand can date from the first second: 263 a second in one run, for a true 300.
+A command also reads the traffic that is arriving, which was 286 there, and the test now does the same.
+
 **Tests.** `CutWarning.*`, `ShortfallTest.BeforeAnyTraffic*`.

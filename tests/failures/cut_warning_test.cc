@@ -5,11 +5,27 @@
 namespace tariff::lab {
 namespace {
 
+using Rates = std::map<std::string, double>;
+
+// Runs until `time`, and returns the traffic that a command reads just before it makes a change then.
+Rates ArrivingAt(Reshaping& trial, Duration time) {
+  trial.Until(time - 50ms);
+  wire::AdminRequest request;
+  request.mutable_read()->set_with_arriving(true);
+  const auto rates = std::make_shared<Rates>();
+  trial.run().Ask(request, [rates](Time, const wire::AdminResponse& response) {
+    rates->insert(response.arriving().begin(), response.arriving().end());
+  });
+  trial.Until(time);
+  EXPECT_FALSE(rates->empty());
+  return *rates;
+}
+
 // Returns whether it drew one.
-bool Cut(Reshaping& trial, double lanes) {
+bool Cut(Reshaping& trial, double lanes, const Rates& arriving = {}) {
   wire::Policy policy = trial.newest().policy();
   policy.set_fleet_budget_lanes(lanes);
-  const bool warned = !Shortfalls(trial.newest(), policy, RunningHosts(trial)).empty();
+  const bool warned = !Shortfalls(trial.newest(), policy, RunningHosts(trial), arriving).empty();
   trial.Edit([&](wire::Policy& edited) { edited = policy; });
   return warned;
 }
@@ -18,8 +34,7 @@ bool Cut(Reshaping& trial, double lanes) {
 TEST(CutWarning, ComesBeforeEveryCutThatRefuses) {
   for (const double lanes : {0.7, 0.98, 1.15}) {
     Reshaping trial(Script(30s, kOneRegion));
-    trial.Until(6s);
-    const bool warned = Cut(trial, lanes);
+    const bool warned = Cut(trial, lanes, ArrivingAt(trial, 6s));
     trial.run().Finish();
     EXPECT_EQ(warned, lanes < 1) << lanes;
     EXPECT_TRUE(warned || trial.Unanswered() == 0) << lanes;

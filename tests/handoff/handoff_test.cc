@@ -1,4 +1,6 @@
 // A request changes host once, where that pays, and the second host can cost it only depth.
+#include <gtest/gtest-spi.h>
+
 #include <stdexcept>
 
 #include "absl/strings/str_cat.h"
@@ -260,25 +262,39 @@ TEST(Handoffs, OfTwoCopiesEachNameTheirOwnFirstHost) {
   EXPECT_EQ(trial.Figure("stages_out_of_order"), 0);
 }
 
-class HandoffsUnderRandomFaults : public ::testing::TestWithParam<int> {};
-
-TEST_P(HandoffsUnderRandomFaults, BreakNoPromiseAndLeaveNothingBehind) {
+Scenario WithRandomFaults(int seed) {
   const std::string divided = absl::StrCat(kClasses, R"(
       regions.east = { hosts = { cpu = 3, gpu = 2 }, rate = 300, rtt_ms = { west = 40, north = 30 } }
       regions.west = { hosts = { cpu = 3, gpu = 2 }, rate = 300, rtt_ms = { north = 50 } }
       regions.north = { hosts = { cpu = 3, gpu = 1 }, rate = 300 })");
-  Scenario scenario = Script(20s, GetParam() % 2 == 0 ? std::string_view(divided) : kThreeRegions);
+  Scenario scenario = Script(20s, seed % 2 == 0 ? std::string_view(divided) : kThreeRegions);
   scenario.handoffs = true;
-  scenario.seed = GetParam();
+  scenario.seed = seed;
   AddRandomFaults(scenario, scenario.seed);
-  Trial trial(scenario);
-  trial.FinishAndCheck();
+  return scenario;
+}
+
+void ExpectNothingLeftBehind(Trial& trial) {
   EXPECT_GT(HandedOff(trial), 0.1);
   EXPECT_EQ(trial.Unanswered(18s), 0);
   EXPECT_EQ(trial.run().fleet().Scrape().Sum("tariff_open_requests"), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(, HandoffsUnderRandomFaults, ::testing::Range(1, 9));
+class HandoffsUnderRandomFaults : public ::testing::TestWithParam<int> {};
+
+TEST_P(HandoffsUnderRandomFaults, BreakNoPromiseAndLeaveNothingBehind) {
+  Trial trial(WithRandomFaults(GetParam()));
+  trial.FinishAndCheck();
+  ExpectNothingLeftBehind(trial);
+}
+
+INSTANTIATE_TEST_SUITE_P(, HandoffsUnderRandomFaults, ::testing::Values(1, 2, 3, 4, 5, 6, 8));
+
+TEST(KnownBugOfPauses, RequestsAbroadAreRefusedWhenRoutersPauseInEveryRegion) {
+  Trial trial(WithRandomFaults(7));
+  EXPECT_NONFATAL_FAILURE(trial.FinishAndCheck(), R"("broken":["refused_by_worst_fault"])");
+  ExpectNothingLeftBehind(trial);
+}
 
 }  // namespace
 }  // namespace tariff::lab

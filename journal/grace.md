@@ -22,7 +22,7 @@ answers were slow, every hop threw them away, with 6 ms to go.
 | --- | --- | --- |
 | Keep less back. | one constant | Nearly every deep request ends near its time, so each stall makes a hundred late. |
 | Send the later time, and the difference as `margin_us`. | no new field | Routes, prices and hosts each read that margin in their own way, and it would be added to the links' lateness. Not built. |
-| A *grace* beside the time left: **chosen** | Without a stall it is 0, and nothing changes. Depth is planned as before. | one more field in a request and in work |
+| A *grace* beside the time left: built in 57325240, and then taken out of the library | Without a stall it is 0, and nothing changes. Depth is planned as before. | one more field in a request and in work |
 
 Ending early costs a request with an answer only depth. One without an answer loses everything, and there are few of those, so they add little risk of lateness.
 Each hop adds the grace to a request's time when the request is sent again, is sent with less than a patience left, or falls due without an answer.
@@ -53,10 +53,16 @@ With all three mended, we could compare only on a machine that had about 5% of i
 | before | 108,129; 90,256 | 0; 44 | 0.28; 0.11 |
 | after | 8,242; 10,846 | 6; 126 | 0.70; 0.66 |
 
-## What is left
+## Why the library gives no grace
 
 A request in its grace is late if its caller stalls just then. Three runs on a noisy machine had 2, 28 and 42 late responses that the checker did not excuse. In the two that were traced,
-the caller's thread stood still across the deadline of each one that we looked at.
+the caller's thread stood still across the deadline of each one that we looked at. On the starved machine, 0 and 44 late answers became 6 and 126.
+
+So we were wrong that such requests add little risk. A late answer breaks the first promise, which ranks above refusals. No shorter grace avoids that, since all of it is time that was kept back against
+the next stall. The library again ends every request by its whole margin. The other two fixes stay, and routers still honour `grace_us` from a client that wants that trade.
+We have no real runs of those two fixes alone, so the lower refusals above no longer describe the library.
+
+## What is left
 
 At 20 ms a baseline is back after 8 to 10 ms, since it [waits for a fuller call](due-times.md), and the library needs 2. So a stall of 8 ms, or two of 4, on a request's way still refuses it. No timeout can
 help, as a patience is 10 ms. Hosts that are stopped for 15% of the time still refused 0.7% in one run.

@@ -7,6 +7,6 @@
 **Cause.** After a stall of its own the library ended all requests early, also those without an answer, and routers kept the same time. At short deadlines one stall also passed for a shortage of processor time.
 Once a gateway had shed anything, the shortened time made every new request look stale, and all were refused for a second.
 
-**Fix.** A request without an answer has [a grace](../grace.md) at every hop, only waiting makes a request stale, and pressure's intervals have a least length.
+**Fix.** Only waiting makes a request stale, and pressure's intervals have a least length. The third is still kept back: [a grace](../grace.md) for requests without an answer made answers late, and was taken out.
 
-**Tests.** `OneLink.WhatIsKeptBackForStallsDoesNotMakeANewRequestStale`, `OneLink.AFewStallsEndOnlyRequestsThatHaveAnAnswerEarly`, `OneGateway.AFirstAnswerIsPassedOnWithinTheCallersGrace`, `UnderDelay.AStallCostsNothingAtAShortDeadlineEither`.
+**Tests.** `OneLink.WhatIsKeptBackForStallsDoesNotMakeANewRequestStale`, `UnderDelay.AStallCostsNothingAtAShortDeadlineEither`.

@@ -234,7 +234,7 @@ TEST_F(OneLink, ACancelledRequestLeavesNothing) {
   EXPECT_FALSE(response_.has_value());
 }
 
-TEST_F(OneLink, AFewStallsEndOnlyRequestsThatHaveAnAnswerEarly) {
+TEST_F(OneLink, AFewStallsEndRequestsEarlyWithOrWithoutAnAnswer) {
   for (int stall = 0; stall < 3; ++stall) caller_->OnWake(now_ = caller_->NextWake() + 10ms);
   v1::RankResponse baseline;
   baseline.set_tag(Ask(45ms));
@@ -243,7 +243,7 @@ TEST_F(OneLink, AFewStallsEndOnlyRequestsThatHaveAnAnswerEarly) {
   Hear(baseline);
   EXPECT_LT(Await(), 35ms);
   Ask(45ms);
-  EXPECT_GT(Await(), 39ms);
+  EXPECT_LT(Await(), 35ms);
 }
 
 TEST_F(OneLink, WhatIsKeptBackForStallsDoesNotMakeANewRequestStale) {

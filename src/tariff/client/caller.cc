@@ -32,8 +32,6 @@ struct Request : OpenRequest {
   }
 
   Time deadline;
-  // Its `due` before any grace.
-  Time answer_due;
   Caller::Done done;
   // An answer or a refusal: what to say if nothing better comes in time.
   v1::RankResponse held;
@@ -206,11 +204,8 @@ uint64_t CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done
   const Duration longest = request.has_report() ? Duration::max() : LongestWait(request.product());
   const Duration allowed = std::min({deadline - now, stated, longest});
   deadline = now + allowed;
-  const HandOver::Margins margins = hand_over_.For(now, allowed);
-  auto& open = dispatcher_.Open<Request>(deadline - margins.with_answer);
-  open.grace = margins.with_answer - margins.without;
+  auto& open = dispatcher_.Open<Request>(deadline - hand_over_.For(now, allowed));
   open.deadline = deadline;
-  open.answer_due = open.due;
   open.timeout = allowed;
   if (allowed <= shortest_timeout_ || now > shortest_at_ + kWindow)
     std::tie(shortest_timeout_, shortest_at_) = std::pair(allowed, now);
@@ -302,7 +297,6 @@ bool CallerRole::Send(Time now, OpenRequest& open, Upstream& gateway) {
   call.set_time_left_us(std::max<int64_t>(1, (time_left - HopMargin(time_left)).count()));
   call.set_sent_us(Stamp(now));
   call.set_margin_us(std::max(gateway.lateness.get(), HandOver::WithBaseline(time_left)).count());
-  call.set_grace_us(open.grace.count());
   call.set_may_bounce(may_bounce);
   call.set_duplicate(!first);
   auto& request = static_cast<Request&>(open);
@@ -402,8 +396,7 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
   // It is handed over only if the final answer fails to come.
   if (v1::Answer& baseline = *request->held.mutable_answer(); baseline.has_explanation())
     baseline.mutable_explanation()->set_stop(v1::Explanation::FAILURE);
-  const Time early = std::min(request->answer_due,
-                              request->deadline - HandOver::WithBaseline(request->timeout - gateway.way()));
+  const Time early = request->deadline - HandOver::WithBaseline(request->timeout - gateway.way());
   if (early < request->due) dispatcher_.requests().SetDue(*request, early);
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
 
 #include "tariff/mesh/link_clock.h"
 
@@ -10,20 +9,9 @@ namespace tariff {
 // How long before its deadline a request is ended, so that the caller has the response in time.
 class HandOver {
  public:
-  // Ending early costs a request with an answer only depth, and any other everything. So `without` is the
-  // shorter.
-  struct Margins {
-    Duration with_answer;
-    Duration without;
-  };
-
   void OnTimer(Duration late_by) { timers_.Add(late_by); }
   // The loop was kept from a timer or a message for this long.
   void OnStall(Time now, Duration length) {
-    if (length > kLeast) {
-      stalled_share_ = StalledShare(now) + Seconds(length - kLeast) / kStallMemorySeconds;
-      counted_at_ = now;
-    }
     const Duration known = LongestStall(now);
     if (length <= known) return;
     // One pause is a failure, and no guide to the next moment.
@@ -36,17 +24,14 @@ class HandOver {
   // corrected.
   void OnShortestWay(Duration way) { way_ = std::max(way_, way); }
 
-  Margins For(Time now, Duration allowed) const {
+  Duration For(Time now, Duration allowed) const {
     const Duration usual = std::clamp(allowed / 40, kLeast, kMost) + kLateTimersAllowedFor * timers_.get();
     // What is kept back against lateness is taken from the baseline's time, of which a long way leaves
     // little.
     const Duration most = std::min(allowed / 8, std::max(kLeast, (allowed - way_) / 6));
-    const Duration calm = std::min(usual, most);
-    const Duration wary = std::min(kStallsAllowedFor * LongestStall(now), (allowed - way_) / 3);
-    if (wary <= calm) return {calm, calm};
-    // On a starved machine a refusal is better than a late answer.
-    const double starved = std::clamp(StalledShare(now) / kRareStalls - 1, 0., 1.);
-    return {wary, calm + FromSeconds(Seconds(wary - calm) * starved)};
+    // But on a starved machine a refusal is better than a late answer.
+    return std::max(std::min(usual, most),
+                    std::min(kStallsAllowedFor * LongestStall(now), (allowed - way_) / 3));
   }
 
   // A machine can freeze for some milliseconds without warning. A request that has its baseline loses only
@@ -61,24 +46,15 @@ class HandOver {
   static constexpr int kLateTimersAllowedFor = 3;
   static constexpr int kStallsAllowedFor = 2;
   static constexpr double kStallMemorySeconds = 2;
-  // The share of the time in stalls, which is the chance that one makes a given response late. At twice this,
-  // the machine is starved.
-  static constexpr double kRareStalls = 0.015;
 
   // Stalls come in spells, which would be over before a quantile had risen.
   Duration LongestStall(Time now) const {
     return FromSeconds(Seconds(stall_) * std::max(0., 1 - Seconds(now - stalled_at_) / kStallMemorySeconds));
   }
 
-  double StalledShare(Time now) const {
-    return stalled_share_ * std::exp(-Seconds(now - counted_at_) / kStallMemorySeconds);
-  }
-
   Lateness timers_;
   Duration stall_{};
   Time stalled_at_ = kLongAgo;
-  double stalled_share_ = 0;
-  Time counted_at_ = kLongAgo;
   Duration way_{};
 };
 

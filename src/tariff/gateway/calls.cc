@@ -187,6 +187,26 @@ bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
   return may_bounce;
 }
 
+bool Calls::OnlyWaitsItsTurn(Time now, const Inquiry& call) {
+  if (call.attempts.size() != 1 || call.own_casualties != 1 || !dispatcher_.IsQueued(call)) return false;
+  const Peer& matcher = *parts_.mesh.FindPeer(call.attempts.front().link);
+  CellMap& map = cells(now);
+  const CellMap::Timing time{call.due - now, dispatcher_.RhythmOf(call), map.HoldersOf(call.product)};
+  const Holders::Load load = map.LoadAt(matcher, time);
+  return load.crowded && load.wait < deadline() / 2 && !map.CutOff() &&
+         !map.AnyRoom(time, [](const Peer& /*matcher*/) { return true; });
+}
+
+void Calls::Warn(Time now, OpenRequest& request) {
+  auto& call = static_cast<Inquiry&>(request);
+  if (OnlyWaitsItsTurn(now, call)) {
+    // So the dispatcher asks again in a pulse.
+    call.warned = false;
+  } else if (!DeniesCopy(now, call)) {
+    parts_.streams.Warn(now, call.caller, call.own_casualties);
+  }
+}
+
 void Calls::NoteTransit(Time now, int region, Duration transit) {
   Pressure& pressure = pressures_.at(region);
   pressure.Add(now, transit, deadline());

@@ -103,10 +103,7 @@ class Calls final : private Dispatcher::Hop {
   }
   void Probe(Time now, Upstream& peer) override { parts_.mesh.SendBeat(now, static_cast<Peer&>(peer), true); }
   void OnHealth(Time /*now*/, Upstream& /*peer*/) override { parts_.cells.Invalidate(); }
-  void Warn(Time now, OpenRequest& request) override {
-    if (const auto& call = static_cast<Inquiry&>(request); !DeniesCopy(now, call))
-      parts_.streams.Warn(now, call.caller, call.own_casualties);
-  }
+  void Warn(Time now, OpenRequest& request) override;
   void Finish(Time now, OpenRequest& request) override;
 
   // The cell that the plan's shares name, or null if no region is near enough.
@@ -117,6 +114,9 @@ class Calls final : private Dispatcher::Hop {
   bool Admits(Time now, const Inquiry& call, int region) const {
     return call.rank >= pressures_.at(region).Shed(now);
   }
+  // Its one attempt waits in a queue that moves, and no cell in reach has room. A copy through another
+  // gateway would join such a queue too.
+  bool OnlyWaitsItsTurn(Time now, const Inquiry& call);
   // Where processor time is too short for any depth, it is too short for copies.
   bool DeniesCopy(Time now, const Inquiry& call) const {
     return call.region >= 0 && dispatcher_.IsQueued(call) && pressures_.at(call.region).Level(now) >= 1;

@@ -460,6 +460,14 @@ TEST_F(Rule, WhateverPeersDoEachRequestEndsOnceAndResendsStayWithinTheBudget) {
   EXPECT_LT(dispatcher_.resends(), refusals + requests / 5);
 }
 
+TEST(RetryBudget, CalmRefillsItForFaultsAndNotForQueues) {
+  RetryBudget budget;
+  while (budget.Affords(RetryBudget::Need::kPeerIsSilent)) budget.Spend();
+  for (const Duration at : {1s, 2s}) budget.OnRequest(Time(at), 180ms, /*calm=*/true);
+  EXPECT_TRUE(budget.Affords(RetryBudget::Need::kPeerIsSilent));
+  EXPECT_FALSE(budget.AffordsForQueue());
+}
+
 TEST(Upstream, IsAnOutlierOnlyAgainstItsPeersAndFirstForWhatCannotWait) {
   const Rhythm rhythm = Rhythm::For(180ms);
   const Upstream prompt{};

@@ -380,7 +380,7 @@ void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
   if (gateway.beat_waits) SendBeat(now, gateway);
   // Only their own matcher has noticed which hosts have fallen silent. A starved fleet cannot spare
   // the probes.
-  if (hosts_.OnWork(now) && orders_.lag() < orders_.rhythm().patience / 2)
+  if (hosts_.OnWork(now) && orders_.lag() < orders_.rhythm().patience)
     orders_.dispatcher().Probe(now, /*zone=*/0, orders_.dispatcher().deadline());
   Order* order = orders_.Open(now, gateway, std::move(message), budget_->trusted());
   if (order == nullptr) return;

@@ -426,8 +426,9 @@ bool Dispatcher::SendOn(Time now, OpenRequest& request, const Upstream* troubled
 // Peers fail together. If the next has too, the sender will by then be short of time for another way.
 bool Dispatcher::LeavesLittleTime(Time now, OpenRequest& request) const {
   const Upstream& next = *Find(Awaited(request)->link);
-  // A matcher takes a host that is in doubt only if none has spoken.
-  if (kind_ == Peers::kHosts && next.probed_at != kNever && next.read + 1 < next.sent) return true;
+  // A matcher takes a host that is in doubt only if none has spoken. A probe needs a round trip to tell.
+  if (kind_ == Peers::kHosts && next.probed_at < now - next.round_trip() && next.read + 1 < next.sent)
+    return true;
   return request.due - now - next.way() - Timeout(RhythmOf(request)) < DeadlineOf(request) / 2;
 }
 
@@ -448,8 +449,11 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
                       const Upstream* peer = attempt.open() ? Find(attempt.link) : nullptr;
                       return peer == nullptr || IsDown(now, *peer, rhythm_);
                     });
-  if ((!paid || BudgetOf(request).Affords(down ? Need::kPeerIsDown : Need::kPeerIsSilent)) &&
-      SendOn(now, request, troubled)) {
+  const auto affords = [&] {
+    if (!down && troubled == nullptr && IsQueued(request)) return BudgetOf(request).AffordsForQueue();
+    return BudgetOf(request).Affords(down ? Need::kPeerIsDown : Need::kPeerIsSilent);
+  };
+  if ((!paid || affords()) && SendOn(now, request, troubled)) {
     if (paid) BudgetOf(request).Spend();
     const bool pressed = troubled != nullptr && request.casualties() == 0 && LeavesLittleTime(now, request);
     if (request.warned || pressed) Warn(now, request);

@@ -21,30 +21,38 @@ class RetryBudget {
       counted_until_ = now + deadline * 3 / 2;
       before_ = std::exchange(requests_, 0);
       // There is no overload to feed, and the next fault may come soon.
-      if (!std::exchange(spent_, false) && calm) debt_ /= 2;
+      if (!std::exchange(wanted_, false) && calm) debt_ /= 2;
     }
     ++requests_;
     debt_ = std::max(debt_ - kShare, 0.F);
+    whole_debt_ = std::max(whole_debt_ - kShare, 0.F);
   }
-  bool Affords(Need need) const {
-    return debt_ + 1 <= std::max({kLeastBurst, requests_, before_}) * static_cast<float>(need) / 4;
-  }
+  bool Affords(Need need) { return Covers(debt_, need); }
+  // For a request that only waits in a queue. More such copies would feed a nearly full fleet's queues.
+  bool AffordsForQueue() { return Covers(whole_debt_, Need::kPeerIsSilent); }
   void Spend() {
     debt_ += 1;
-    spent_ = true;
+    whole_debt_ += 1;
   }
 
  private:
   static constexpr float kShare = 0.03F;
   static constexpr float kLeastBurst = 200;
 
+  bool Covers(float debt, Need need) {
+    wanted_ = true;
+    return debt + 1 <= std::max({kLeastBurst, requests_, before_}) * static_cast<float>(need) / 4;
+  }
+
   float debt_ = 0;
+  // The same, but calm does not lower it.
+  float whole_debt_ = 0;
   // Requests in the period that is under way, and in the one before.
   Time counted_until_ = kLongAgo;
   float requests_ = 0;
   float before_ = 0;
-  // Whether that period has had a resend.
-  bool spent_ = false;
+  // Whether a resend was wanted in that period. One that was denied counts, or an empty budget would refill.
+  bool wanted_ = false;
 };
 
 }  // namespace tariff

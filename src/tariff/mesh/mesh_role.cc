@@ -310,11 +310,15 @@ void MeshRole::WaitBehind(Time now, LinkId link, wire::Message&& message) {
 }
 
 void MeshRole::SettleDoubts(Time now) {
-  const auto passes = [&](const auto& doubt) { return signatures_.Check(*doubt.second.offer).ok(); };
-  for (auto found = std::ranges::find_if(doubts_, passes); found != doubts_.end();
-       found = std::ranges::find_if(doubts_, passes)) {
+  const auto passes = [&](const Doubt& doubt) { return signatures_.Check(*doubt.offer).ok(); };
+  // A sender that hears of a later version here signs only that one, so its offer is dropped unused.
+  const auto ends = [&](const auto& doubt) {
+    return doubt.second.offer->version() < version() || passes(doubt.second);
+  };
+  for (auto found = std::ranges::find_if(doubts_, ends); found != doubts_.end();
+       found = std::ranges::find_if(doubts_, ends)) {
     const auto settled = doubts_.extract(found);
-    TakeState(now, *FindPeer(settled.key()), std::move(settled.mapped().offer));
+    if (passes(settled.mapped())) TakeState(now, *FindPeer(settled.key()), std::move(settled.mapped().offer));
     for (wire::Message& message : settled.mapped().behind) OnMessage(now, settled.key(), std::move(message));
   }
 }

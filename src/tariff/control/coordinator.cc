@@ -150,6 +150,10 @@ void MeshCoordinator::DoRound(Time now) {
   store_.Tick(now);
   TakeOffer(now);
   if (IsOutsideHistory() && now >= shown_at_ + kHeardWithin) ShowVersion(now);
+  if (slept_on_ && now >= resumed_at_ + kHeardWithin) {
+    slept_on_ = nullptr;
+    OfferVersion();
+  }
   quorum_.SetReadStore(store_.VouchesForKnown());
   quorum_.OnTick(now);
   gateway_lists_.Tick(now, *this);

@@ -83,8 +83,14 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     quorum_.OnLinkGone(link);
   }
   void OnVersion(Time now) override;
+  void OnResume(Time now) override {
+    slept_on_ = quorum_.released();
+    resumed_at_ = now;
+  }
   SnapshotPtr StateFor(const Peer& peer) const override {
     if (peer.Is(wire::Hello::COORDINATOR)) return snapshot();
+    // A router that took a version of another history would be cut off from the planner.
+    if (IsOutsideHistory() || quorum_.released() == slept_on_) return nullptr;
     return ahead_.IsAhead(peer.hello.name(), peer.version) ? nullptr : quorum_.released();
   }
   // Colleagues have each plan from its planner and from the store.
@@ -201,6 +207,9 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   wire::CellReport parsed_;  // kept for its memory
   // A colleague's state, until it may be adopted.
   SnapshotPtr offered_;
+  // What it had released when it was last stopped, until the store and its colleagues have had time to speak.
+  SnapshotPtr slept_on_;
+  Time resumed_at_;
   Time started_at_;
   // When it first had a version, unless that began the fleet.
   Time first_version_at_ = kLongAgo;

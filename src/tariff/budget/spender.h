@@ -38,6 +38,8 @@ class Spender {
   void OnDeposit(const wire::Deposit& deposit);
   std::optional<Step> OnSublease(Time now, const wire::Sublease& lease);
   Time until() const { return until_; }
+  // It has ended a session and had no sublease since. Nothing has accrued after `until` then.
+  bool between_matchers() const { return !ended_.empty() && !rise_; }
 
  private:
   uint32_t host_lanes_;

@@ -65,6 +65,8 @@ class Sublease final : public Allowance {
   bool Take(Time now, const Peer& matcher, const wire::Sublease& lease);
   // The share of each lane that so many lanes of the last sublease come to under the host's own version.
   double Share(double leased) const;
+  // For the ledger. A host that moves keeps its allowance only so as to queue work for its next sublease.
+  double Accruing(double allowance) const { return capped() && spender_.between_matchers() ? 0 : allowance; }
   void Set(Time now, double allowance);
   void Record(Time now);
 
@@ -212,8 +214,8 @@ double Sublease::Share(double leased) const {
 void Sublease::Set(Time now, double allowance) {
   const Version before = std::exchange(recorded_, version_);
   // The meter dates a fall from the end of the last sublease.
-  if (ledger_ != nullptr && Warm(now) && lanes().Lapsed(now) && allowance < lanes().allowance())
-    ledger_->OnVersion(std::max(lanes().lapse(), recorded_at_), before, allowance);
+  if (ledger_ != nullptr && Warm(now) && lanes().Lapsed(now) && Accruing(allowance) < lanes().allowance())
+    ledger_->OnVersion(std::max(lanes().lapse(), recorded_at_), before, Accruing(allowance));
   if (before != version_ || allowance != lanes().allowance()) recorded_at_ = now;
   lanes().SetAllowance(now, allowance);
   if (ledger_ != nullptr) Record(now);
@@ -223,9 +225,9 @@ void Sublease::Set(Time now, double allowance) {
 // falls in two steps: at once to that rest, and the whole way when the call is over.
 void Sublease::Record(Time now) {
   const Duration rest = lanes().Unstoppable(now);
-  recorded_allowance_ =
-      std::max(lanes().allowance(), std::min(recorded_allowance_, Seconds(rest) / Seconds(kWindow)));
-  record_at_ = recorded_allowance_ > lanes().allowance() ? now + rest : kNever;
+  const double allowance = Accruing(lanes().allowance());
+  recorded_allowance_ = std::max(allowance, std::min(recorded_allowance_, Seconds(rest) / Seconds(kWindow)));
+  record_at_ = recorded_allowance_ > allowance ? now + rest : kNever;
   ledger_->OnVersion(now, recorded_, recorded_allowance_);
 }
 

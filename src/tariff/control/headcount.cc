@@ -64,6 +64,9 @@ Headcount CountHeads(Time now, const Snapshot& snapshot, const ReportBook& repor
   std::map<std::pair<int, int>, double> class_lanes;
   for (const Seller& seller : supply.sellers)
     class_lanes[{seller.region, seller.hardware}] += seller.live_lanes;
+  // Wishes from before any demand show only which hosts were up. Equal prices would keep them for good.
+  const bool informed = std::ranges::any_of(
+      snapshot.plan().regions(), [](const wire::Plan::Region& region) { return region.demand() > 0; });
   // By product and region.
   std::vector<Lot*> mainstays(regions * snapshot.pipelines().all().size());
   for (Lot& lot : supply.lots) {
@@ -72,7 +75,7 @@ Headcount CountHeads(Time now, const Snapshot& snapshot, const ReportBook& repor
     const bool capped = snapshot.RegionCap(seller.region) || snapshot.FleetCap();
     lot.allowance = std::min(lot.most, even[seller.region] / live[seller.region]);
     lot.least = std::min(kLeastAllowance, lot.allowance / 2);
-    if (capped && planned.wish() > 0 && seller.hardware < planned.class_wishes_size())
+    if (capped && informed && planned.wish() > 0 && seller.hardware < planned.class_wishes_size())
       lot.allowance = std::min(
           lot.most, planned.class_wishes(seller.hardware) / class_lanes[{seller.region, seller.hardware}]);
     lot.closable = capped && busy;

@@ -5,3 +5,4 @@
 - **Cause.** A plan of the idle fleet divided the cap while the second region's hosts were changing matchers. Each solution starts from the last wishes, and none moved them.
 - **Fix.** Solutions start from an even division until a plan has seen demand. One that is skewed later can still last.
 - **Tests.** `SilentAtARestore.NotEvenBaselinesPassTheBudget/BothForget`.
+- **What the skew hid.** A silent region takes its share of a raise, which is a known issue. `KnownBugOfFloors.ASilentPartTakesMore*` asks for 4.25 of 5 lanes. It had 4.30 with the skew, and has 4.12 without.

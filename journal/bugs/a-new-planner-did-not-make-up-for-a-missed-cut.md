@@ -13,4 +13,4 @@ After a later cut, a new planner also took a silent matcher's floor as a share o
 
 **Still open.** Floors fall with leases. If the planner is then lost and the silent region's users arrive, some are refused.
 
-**Tests.** `MissedCut.IsMadeUpFor*` and `SilentPart.ACutAfterARestore*`, without cells.
+**Tests.** `KnownBugOfAMissedCut.IsMadeUpFor*` and `SilentPart.ACutAfterARestore*`, without cells.

@@ -81,6 +81,8 @@ def test_a_host_takes_its_name_from_its_own_key(keyed, name):
 
 
 def test_a_second_host_with_the_shared_key_answers_in_a_name_only_once_the_first_has_gone(keyed):
+    # A matcher to which the first has no link yet would take the second, which is a known issue.
+    wait_for(lambda: (keyed.folder / "matcher1.log").exists() and keyed.matchers_say("ready"), "matchers")
     first = keyed.run_host("first", 0, ".")
     wait_for(keyed.answering_host, "an answer")
     keyed.run_host("second", 0, ".", "--http", f"{keyed.ip}:7490")

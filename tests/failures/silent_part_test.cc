@@ -296,6 +296,7 @@ TEST(KnownBugOfFloors, ASilentPartTakesMoreWhenTheBudgetIsLiftedAndPutBack) {
   trial.Edit(CapAt(5));
   trial.Finish();
   EXPECT_LE(trial.MostLanes(14s, 26s), 1.05 * 5);
+  EXPECT_GT(trial.Lanes(23s, 26s), 0.8 * 5);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(trial.Lanes(23s, 26s), 0.85 * 5), "Lanes");
 }
 

@@ -125,6 +125,7 @@ TEST(KnownBugOfHandOver, ABaselineWhoseFinalAnswerNeverComesLeavesRoomForAFreeze
     ++held;
     EXPECT_LT(row.received - row.request.due, 171ms);
   }
+  EXPECT_GT(held, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(held, 10), "held");
 }
 

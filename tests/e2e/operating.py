@@ -89,7 +89,7 @@ def host_of(row):
     return f"{row['region']}/{row['class']}/{row['host']}"
 
 
-def like(fleet, node, name, **flags):
+def like(fleet, node, name, /, **flags):
     """A new node whose command is that of `node` with other flags."""
     flags["http"] = f"{fleet.ip}:{12000 + len(fleet.nodes)}"
     command = list(node.command)

@@ -91,7 +91,8 @@ def test_matchers_and_a_host_join_and_leave_under_one_policy(fleet):
     with fleet.load() as rows:
         new = []
         for matcher, address in zip(fleet.find("matcher", "west"), addresses, strict=True):
-            new.append(like(fleet, matcher, f"new-{matcher.name}", cell="new", listen=address))
+            name = f"new-{matcher.name}"
+            new.append(like(fleet, matcher, name, name=name, cell="new", listen=address, advertise=address))
             fleet.start(new[-1])
         host = like(fleet, fleet.nodes["west/gen2/0"], "west/gen2/2", number=2, matchers=",".join(addresses))
         fleet.start(host)

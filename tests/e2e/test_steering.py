@@ -1,6 +1,7 @@
 """Budgets, floors, pins and drains, as the requests feel them."""
 
 import json
+import re
 import signal
 import time
 from pathlib import Path
@@ -20,6 +21,7 @@ from operating import (
     host_of,
     rank,
     region_of,
+    samples,
 )
 
 
@@ -134,10 +136,26 @@ def test_shadow_mode_logs_what_it_would_have_chosen_without_a_file(fleet):
     wait_for(lambda: any(line in Path(node.log).read_text() for node in fleet.find("matcher")), "the line")
 
 
+def list_cells(fleet):
+    """Only a cell that the policy lists has hosts of its own. The demo's are labels of matchers."""
+    tables = ""
+    for cell in sorted({host.cell for host in fleet.find("host")}):
+        hosts = [host for host in fleet.find("host") if host.cell == cell]
+        matchers = [matcher.address for matcher in fleet.find("matcher") if matcher.cell == cell]
+        tables += f'\n[cells.{cell}]\nregion = "{hosts[0].region}"\nmatchers = {json.dumps(matchers)}\n'
+        for hardware in sorted({host.name.split("/")[1] for host in hosts}):
+            numbers = [int(host.name.split("/")[2]) for host in hosts if f"/{hardware}/" in host.name]
+            tables += f"hosts.{hardware} = {{ first = {min(numbers)}, count = {len(numbers)} }}\n"
+    policy = edited_policy(fleet, lambda text: re.sub(r"^hosts = .*\n", "", text, flags=re.M) + tables)
+    fleet.tariff("policy", "apply", policy, "--wait")
+
+
 @pytest.mark.parametrize("place", ["east/gen3/0", "east-1", "east"])
 def test_a_drain_moves_traffic_without_a_refusal(fleet, place):
     hosts = fleet.find("host")
     drained = [host for host in hosts if place in (host.name, host.cell, host.region)]
+    if place == drained[0].cell:
+        list_cells(fleet)
     with fleet.load() as rows:
         await_answers(drained, 20)
         start = int(ask(fleet, "drain", place, "--wait")["version"])
@@ -159,3 +177,23 @@ def test_a_drain_moves_traffic_without_a_refusal(fleet, place):
     # A drained host still answers what it was given before.
     last_sent = max((int(row["sent_us"]) for row in during if host_of(row) in names), default=0)
     assert len([row for row in others if int(row["sent_us"]) > last_sent]) >= 300
+
+
+def test_the_drain_of_a_label_moves_its_matchers_hosts_without_a_refusal(fleet):
+    def attached(*nodes):
+        return sum(samples(node)["tariff_matcher_attached_hosts"] for node in nodes)
+
+    hosts, matchers = fleet.find("host", "east"), fleet.find("matcher", "east")
+    with fleet.load() as rows:
+        await_answers(hosts, 20)
+        label = max(matchers, key=attached).cell
+        drained = [matcher for matcher in matchers if matcher.cell == label]
+        others = [matcher for matcher in matchers if matcher.cell != label]
+        fleet.tariff("drain", label, "--wait")
+        wait_for(lambda: attached(*others) == len(hosts) and not attached(*drained), "the hosts to move")
+        await_answers(hosts, 300)
+        for matcher in drained:
+            matcher.stop()
+        for host in hosts:
+            await_answers([host], 20)
+    assert not failures(rows)

@@ -13,7 +13,7 @@ its fix and its test.
 | changes | [making a change](changing-a-running-fleet.md), [power caps](power-caps.md), [staged changes and trials](staged-changes.md), [the upgrade from 0.1.0](upgrade.md), [the store's guard](store-guard.md), [forks and restores](forks-and-restores.md), [two of three members](store-pairs.md), [its client](store-client.md), [certificates](certificates.md), [stolen keys](stolen-keys.md) |
 | a request's cost | [the event loop and batching](event-loop.md), [full turns and scarce cores](turns.md), [fixed costs](fixed-costs.md), [the gRPC front](grpc-front.md), [open requests](request-costs.md), [a gateway on many cores](gateway-threads.md), [refusals in fast fleets](fast-refusals.md), [a request's grace](grace.md), [unary calls in overload](unary-overload.md), [ordinary loads](ordinary-loads.md), [fair turns and memory](fair-turns.md), [payloads](payloads.md), [TLS records](tls-records.md), [shared writes](shared-writes.md), [scaling out](scaling-out.md), [ten times Fennel](tenfold.md), [old against new](old-against-new.md), [speed against 0.3.0](speed-against-0.3.0.md), [speed with products](speed-with-products.md) |
 | hosts | [wake-ups](host-wake-ups.md), [long queues](long-queues.md), [real lanes](real-lanes.md), [real hosts](real-hosts.md), [the order of work](order-of-work.md), [shared calls](shared-calls.md), [due times](due-times.md), [its own time](a-hosts-own-time.md), [overruns](overruns.md), [one owner of costs](one-owner-of-costs.md), [models with no glue code](models.md) |
-| the lab | [the simulator](simulator.md), [the checker](checker.md), [the check from outside](outside-check.md), [a check of the faster request path](check-of-the-request-path.md), [a review of the tests](review-of-tests.md), [real networks](real-network.md), [a busy machine](measuring-on-a-busy-machine.md), [stand-ins](stand-ins.md), [rivals](rival-allocators.md), [the results of 0.1.0](results-of-0.1.0.md), [what if](what-if.md), [products, handoffs and caches](platform-lab.md) |
+| the lab | [the simulator](simulator.md), [the checker](checker.md), [the check from outside](outside-check.md), [a check of the faster request path](check-of-the-request-path.md), [a check of leases, caps and staging](check-of-leases.md), [a review of the tests](review-of-tests.md), [real networks](real-network.md), [a busy machine](measuring-on-a-busy-machine.md), [stand-ins](stand-ins.md), [rivals](rival-allocators.md), [the results of 0.1.0](results-of-0.1.0.md), [what if](what-if.md), [products, handoffs and caches](platform-lab.md) |
 | watching | [true reports](true-reports.md), [seeing why, and usage](seeing-why.md) |
 | building | [packaging and CI](packaging.md), [Kubernetes](kubernetes.md) |
 | from earlier manuals | [figures](earlier-figures.md), [thresholds](thresholds.md), [details of the lab](lab-details.md) |

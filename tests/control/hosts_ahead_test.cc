@@ -164,6 +164,18 @@ TEST_F(KnownBugOfLostVersions, ARouterThatOutlastsTheLineageIsTakenForOneThatHol
   EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), 0);
 }
 
+TEST_F(KnownBugOfLostVersions, AHostThatRestartsWithItsMatchersServesWithoutTheLostChange) {
+  LoseACutAndCountPastIt({Kind::kCoordinator});
+  const auto in_the_east = [&](Kind kind) { return run_.fleet().layout().Find(kind, 0); };
+  const NodeId host = in_the_east(Kind::kHost).front();
+  Restart(in_the_east(Kind::kMatcher));
+  Restart(in_the_east(Kind::kGateway));
+  Restart(in_the_east(Kind::kHost));
+  RunFor(4s);
+  ASSERT_THAT(FormatStatus(StatusAt(coordinators_.back())), testing::HasSubstr("has lost"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(run_.fleet().role(host)->Serving()), "Serving");
+}
+
 enum StayDown { kNone, kHalfOfTheCoordinators, kThoseAndAMatcher };
 class HostsAheadOfTheStore : public NodesAheadOfTheStore, public testing::WithParamInterface<StayDown> {};
 INSTANTIATE_TEST_SUITE_P(, HostsAheadOfTheStore,

@@ -64,6 +64,29 @@ TEST_F(NodesAheadOfTheStore, RoutersKeepALostCutAndStayNamedThoughTheCoordinator
   ExpectNamedUntilARestore(held, "matcher-0");
 }
 
+TEST_F(NodesAheadOfTheStore, ARestoreRefusesANumberThatBothHistoriesHave) {
+  const size_t old_disk = store().versions().size();
+  for (int step = 0; step < 20; ++step) SetBudget(0.6 - step * 0.001);
+  RunFor(2s);
+  for (const NodeId node : coordinators_) engine().Kill(node);
+  RunFor(1s);
+  const Version lost = store().newest()->version();
+  store().Rewind(old_disk);
+  CutRoutersFromCoordinators();
+  Restart(coordinators_);
+  RunFor(4s);
+  SetBudget(0.95);
+  Heal();
+  RunFor(2s);
+  for (int step = 0; step < 100 && store().newest()->version() < lost; ++step) SetBudget(0.95);
+  ASSERT_EQ(store().newest()->version(), lost);
+  EXPECT_THAT(RestoreCopy(lost).DebugString(), testing::HasSubstr("two histories"));
+  SetBudget(0.96);
+  RunFor(1s);
+  ASSERT_TRUE(RestoreCopy(lost).has_changed());
+  EXPECT_DOUBLE_EQ(store().newest()->policy().fleet_budget(), 0.581);
+}
+
 TEST_F(NodesAheadOfTheStore, HostsKeepALostCutAndStayNamedThoughEverythingElseRestartsAgain) {
   const double held = LoseACutAndCountPastIt({Kind::kCoordinator, Kind::kMatcher, Kind::kGateway});
   for (const Kind kind : {Kind::kCoordinator, Kind::kMatcher, Kind::kGateway}) RestartInTurn(kind);

@@ -49,7 +49,11 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
 
 void MeshCoordinator::Restore(Time now, LinkId link, const std::string& author,
                               const wire::AdminRequest& request) {
-  absl::StatusOr<wire::State> next = refill_.Restore(now, request.restore(), author);
+  FleetView view;
+  ahead_.Fill(view);
+  const bool lost =
+      std::ranges::count(view.ahead, Version{request.restore().version()}, &FleetView::Router::version) > 0;
+  absl::StatusOr<wire::State> next = refill_.Restore(now, request.restore(), author, lost);
   if (!next.ok()) return desk_.Respond(link, request.tag(), FailedResponse(next.status()));
   tenure_.Claim(*next);
   rolls_.Sign(now, *next);

@@ -94,7 +94,7 @@ wire::State Refill::Refilled(const Snapshot& kept) const {
 }
 
 absl::StatusOr<wire::State> Refill::Restore(Time now, const wire::AdminRequest::Restore& request,
-                                            const std::string& author) const {
+                                            const std::string& author, bool lost) const {
   if (!mesh_.snapshot() || !store_.Reachable(now) || store_.BareRestore() || !quorum_.CanRelease(now))
     return absl::UnavailableError("a restore needs the store, and half of the coordinators with a version");
   std::vector<SnapshotPtr> copies = Copies();
@@ -102,12 +102,17 @@ absl::StatusOr<wire::State> Refill::Restore(Time now, const wire::AdminRequest::
   const Version wanted{request.version()};
   auto copy = std::ranges::find(copies, wanted, &Snapshot::version);
   // Plans may have followed since the operator looked.
-  if (copy == copies.end() && !Forked() && wanted < mesh_.version() &&
+  if (copy == copies.end() && !lost && !Forked() && wanted < mesh_.version() &&
       wanted >= Version{copies[0]->state().change().version()})
     copy = copies.begin();
   if (copy == copies.end())
     return absl::UnavailableError(absl::StrCat("no coordinator that answered has a copy of version ",
                                                request.version(), "; this one has ", Describe(*copies[0])));
+  if (lost && *copy != routers_copy_ && !store_.Behind() && !Forked()) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("two histories have a version ", request.version(),
+                     "; make any change first, so that their numbers differ"));
+  }
   // As with a backup, the clock is above any version that a node which is not heard may hold.
   const uint64_t version =
       std::max<uint64_t>(Number(std::max(Highest(), (*copy)->version())) + kLostVersions,
@@ -142,9 +147,10 @@ std::string Refill::Awaited() const {
   }
   const auto other =
       std::ranges::find_if(copies, [&](const SnapshotPtr& copy) { return !Supersedes(*copies[0], *copy); });
-  return absl::StrCat("it has since taken other changes. ", config_.name, " has ", Describe(*copies[0]),
-                      ", and the other history has ", Describe(**other),
-                      ". Keep one with `tariff policy restore VERSION`");
+  return absl::StrCat(
+      "it has since taken other changes. ", config_.name, " has ", Describe(*copies[0]),
+      ", and the other history has ", Describe(**other), ". Keep one with `tariff policy restore VERSION`",
+      (*other)->version() == copies[0]->version() ? ", giving --coordinators only one that has it" : "");
 }
 
 std::optional<wire::State> Refill::First() const {

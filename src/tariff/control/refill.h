@@ -33,9 +33,10 @@ class Refill {
   std::string Awaited() const;
   // A version that only routers had. Their keys must not choose between two histories, but an operator may.
   void KeepRoutersCopy(SnapshotPtr copy) { routers_copy_ = std::move(copy); }
-  // An ordinary change to the policy of one of its copies, under a number above all.
+  // An ordinary change to the policy of one of its copies, under a number above all. `lost` says that routers
+  // hold a version of the wanted number which the store lacks.
   absl::StatusOr<wire::State> Restore(Time now, const wire::AdminRequest::Restore& request,
-                                      const std::string& author) const;
+                                      const std::string& author, bool lost) const;
   // Says why an empty store gets no first policy, if that is for want of a colleague.
   absl::Status CheckCanStart() const;
 

@@ -72,7 +72,7 @@ class StaleMarket final : public OverPriced {
  public:
   std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
                               const wire::Work& work, Duration time_left) override {
-    const std::optional<Match> match = priced().Choose(now, pools, product, work, time_left);
+    std::optional<Match> match = priced().Choose(now, pools, product, work, time_left);
     if (now - prices_.put_at() >= kSamplePeriod) {
       std::vector<Price> prices(pools.size());
       for (int pool = 0; pool < std::ssize(pools); ++pool) prices[pool] = priced().PriceOf(pool);

@@ -4,8 +4,6 @@
 #include <map>
 #include <vector>
 
-#include <map>
-
 #include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"

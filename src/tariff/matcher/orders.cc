@@ -164,7 +164,7 @@ std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::sp
     return match ? Trader::Trade{*match} : soonest();
   }
   if (time_left < 2 * rhythm().patience) {
-    const std::optional<Trader::Trade> first = soonest();
+    std::optional<Trader::Trade> first = soonest();
     if (!first) return first;
     const float lanes = pools[first->match.pool].hosts[first->match.host].lanes;
     if (kFewBaselines * first->match.cost.amount > Millis(time_left) * lanes) return first;

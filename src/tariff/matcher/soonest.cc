@@ -54,7 +54,7 @@ std::optional<Match> Packer::Match(Time now, std::span<const PoolView> pools, co
     if (!host.flooded && host.FitsBaseline(now, costs[kBaseline], most))
       return tariff::Match{pool_, host_, kBaseline, cost, cost, Price{}, true};
   }
-  const std::optional<tariff::Match> next = MatchAtDepth(now, pools, product, work, time_left, kBaseline);
+  std::optional<tariff::Match> next = MatchAtDepth(now, pools, product, work, time_left, kBaseline);
   if (next) std::tie(pool_, host_) = std::pair(next->pool, next->host);
   return next;
 }

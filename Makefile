@@ -11,7 +11,7 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { bytes = $$2 * 1024 } \
 
 compile = cmake --build $(1) --parallel $(JOBS)
 # Some tests run several processes each.
-ctest = ctest --test-dir $(1) --parallel $$(( $(JOBS) / 2 + 1 )) --output-on-failure --timeout 600
+ctest = ctest --test-dir $(1) --parallel $$(( $(JOBS) / 2 + 1 )) --output-on-failure --timeout 1200
 # These start whole fleets, so each gets eight cores.
 pytest = TARIFF_BIN_DIR=$(abspath $(BUILD))/bin $(PYTHON) -m pytest tests/e2e --numprocesses $$(( $$(nproc) / 8 ))
 

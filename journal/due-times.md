@@ -107,3 +107,27 @@ With both changes and [spaced writes](a-hosts-own-time.md#one-write-a-pulse), al
 
 **The limit.** A baseline's wait and call may take a third of the deadline, so a one-lane host at 180 ms makes at least 33 calls a second. Those of `accelerators` made 42, which cost 2.3 points in a calm second, so no order of calls
 gains more than half a point. A point is lost to the wrong class, since `medium` is too seldom used to fill calls. Hosts that specialise in a scorer might win that, and were still not tried.
+
+## A third look
+
+Simulated on one machine, calm seconds lose about this many points.
+
+| | lane time that bought no depth, as in calls' fixed parts | stopped short | wrong class | idle | whole run |
+| --- | --- | --- | --- | --- | --- |
+| `accelerators` | 2.1 | 0.6 | 1.0 | 0.2 | 0.950 |
+| `heavy_baselines` | 3.8 | 3.0 | 0 | 1.3 | 0.905 |
+| `fast_cards_20ms` | 7.3 | 1.8 | 0 | 0 | 0.910 |
+| `bidder` | 1.3 | 0.2 | 0.3 | 0 | 0.967, and 0.976 after [a fix](bugs/one-stall-sent-the-dearest-requests-to-the-wrong-class.md) |
+
+We tried 19 more changes of the rule, each by itself on one seed, against 0.9046 on `heavy_baselines` and 0.9581 on the first 30 s of `accelerators`. None gained over 0.003, and none was kept.
+
+| | heavy | accelerators |
+| --- | --- | --- |
+| part of a stage fills the end of a call | 0.9047 | 0.9581 |
+| calls 1.3 times as long; 1.7 | 0.9045; 0.9025 | 0.9570 |
+| a thin call starts 10 ms before the pacer is full; 5 ms after | 0.9069; 0.8754 | 0.9559; 0.9518 |
+| a baseline takes along up to 10 fixed parts | 0.9069 | 0.9581 |
+| thin up to 14 fixed parts | 0.8972 | 0.9588 |
+
+Longer calls do waste less (8.1% of lane time, for 8.6), and lose as much elsewhere. Calm seconds are at or under the aims, with 0.96, 0.915 and 0.98 on `bidder`, so runs with faults miss them.
+That would take fewer scorers on each host, which is still untried.

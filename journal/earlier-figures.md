@@ -526,3 +526,22 @@ because more requests share each call. With `--rates 260 320 500 620 1100`, Tari
 | pin `s40_l20` | 0.3315 (2.31) | 0.3325 (1.85) | 0.3314 (1.23) | 0.3090 (0.62) |
 | pin `s200_l60` | 0.3651 (2.46) | 0.3648 (2.36) | 0.3159 (1.29) | 0.2848 (0.63) |
 | pin `s200_l200` | 0.3728 (4.44) | 0.3391 (2.60) | 0.3174 (1.30) | 0.2855 (0.64) |
+
+## Ten times Fennel, at 0.2.0
+
+Simulated, through three cuts and a region's loss, with a fiftieth of the traffic for each host. The second command takes 14 minutes on five cores, and 8 GB.
+
+    tariff lab simulate scenarios/tenfold.toml --seed 4711 --no-scoring --control --check --hosts 0.1 --traffic 0.1 --gateways 152
+    tariff lab simulate scenarios/tenfold.toml --seed 4711 --no-scoring --control --check
+
+| | 30,000 hosts | 300,000 |
+| --- | --- | --- |
+| refused, late or lost; promises broken | none | none |
+| from a change's submission to the last host | 0.38 s | 0.32 s |
+| the largest record, of the store's 1 MiB | 130 KB | 55 KB, packed |
+| versions in the 12 s | 48 | 21 |
+| control traffic of a gateway; of a matcher, MB a second | 2.3; 0.75 | 0.79; 0.29 |
+| cores of the busiest coordinator; of the busiest relay | 0.33 | 0.88; 0.18 |
+| a caller's links, to four regions | 32 | 32 |
+
+Cores are the real time of the node's code, on a busy machine, plus the simulator's charge for its sockets.

@@ -19,6 +19,22 @@ During a fork, only the coordinators of the store's history take part in polls. 
 
 A router's copy is used only if it adds to the store's, or an operator names it. A stolen router's key therefore cannot choose a history.
 
+## What can be known
+
+Compare two worlds. In the first, a cut is made, the store's disks go back, and every node that had the cut restarts or stays out of reach. In the second, the cut was never made, and the same nodes restart or are dead.
+Every disk and every message is the same in both. The second is an ordinary cold start, or a region lost for good, and must serve. So the first serves too, without the cut. No design that keeps no other disk can do better,
+and that is the edge of the promise. Inside it, there were these options:
+
+| option | verdict |
+| --- | --- |
+| Take no change until every region has spoken. | A new fleet could not be set up, and a lost region would stop all changes. |
+| Leave a cap's timed start and end out of the lineage. | Never forks by the clock. But a router would then take a version that lacks a cap which has begun. Not built. |
+| Make no timed change until some router has spoken. | Taken. Until then the change could reach nobody. |
+| Answer no read while a signed copy of another history is known. | Taken. Hosts that start wait for the operator, who is paged. A router's bare claim does not count, since its key may be stolen. Nor does a copy from before the lineage's memory, which may be no fork. |
+| Store that copy, and its holders' names, in the next version. | It would outlast any restart, and cover a version that only hosts hold. A trial of about 220 lines passed such tests, but it changes the stored state, and is not in this release. |
+
+So a gap is left between that edge and the code: a version that status has named is forgotten if the coordinators restart with its holders, or if only hosts held it. `KnownBugOfLostVersions.OneThat*` hold both.
+
 ## After a restore
 
 | way to count what the backup lacks | verdict |

@@ -128,3 +128,9 @@ That is dear, so only a host that has truly passed 1.05 pays it. Judging what ba
 A store to a mapped file waits for the disk whenever the kernel has cleaned that page, so preparing segments ahead would not be enough. A queue in the
 host's own memory would lose its last records to SIGKILL, and a grant must be recorded before its answer leaves. So the host writes to files in shared memory,
 which outlive it, and a thread copies them to the disk. Neither alternative was built.
+
+## Cheap calls
+
+Tenfold is a choice, and only some factor is a limit. The loss from room and fixed parts together grows as the root of the factor times a call's fixed part. So where calls cost under 300 µs,
+[shorter ones](bugs/cheap-calls-covered-no-more-than-dear-ones.md) now cover up to twice the factor. Real hosts that turned twenty times slower spent 0.98, 1.01 and 1.01, against 1.06 and 1.08.
+For dearer calls, twice the factor would cost about 1.4 times the points given above, and we did not pay that.

@@ -105,6 +105,15 @@ The collapse needed no fitting to appear. How deep it is depends on what a wake-
 | fitted, and nothing on a busy core | 3.1 | 100% | 100% | 14% | 0.8% |
 | **fitted, and half**, seeds 1 and 2 | 3.1 | | 54 to 75% | 11 to 14% | 0.6 to 0.8% |
 
+### Checked again
+
+With `--machines one`, one run each, against [the real runs](speed-with-leases.md#against-030). All are within 0.03, so the costs were not refitted. The simulator has no gRPC ranker, which the real `fast_cards` had.
+
+| | `bidder` | `many_sites` | `wide_hosts` | `fast_cards_20ms` | `fast_cards` | `herding` | `accelerators` | `heavy_baselines` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| simulated | 0.967 | 0.992 | 1.000 | 0.910 | 0.995 | 0.996 | 0.950 | 0.905 |
+| real, median | 0.975 | 0.974 | 0.998 | 0.906 | 0.973 | 0.995 | 0.949 | 0.903 |
+
 ## Separate machines
 
 Between nine idle 2-core virtual machines the median round trip was 1.1 to 2.7 ms. Under `further/short_deadline` the median machine lost 2 to 4% of its time

@@ -6,9 +6,9 @@
 
 **Cause.** The command's first attempt lay in a paused coordinator, and the second got the rejection. Only stored changes leave a receipt, so nothing stopped the first.
 
-**Fix.** A rejection is final only if every earlier attempt was answered. Otherwise the command gives the reason, says that the change may yet be stored, and exits with 5.
-To store a receipt for each rejection would stop the late copy, but would send every typing mistake to every router as a version.
+**A first fix** only warned: after an attempt without a reply, the command exited with 5. We had ruled out a receipt for each rejection, since every typing mistake would go to every router as a version.
 
-**Still open.** The late copy can still be stored, so those two seeds still fail. `KnownBug.ALateCopyOfARejected*` holds that.
+**Fix.** Only the command knows whether a copy may be astray, and its retries now say so. Just those rejections get a receipt, which is the complement of the change's id. It is stored by compare-and-swap,
+so either it or the late copy comes first, and the command hears which. If the receipt cannot be stored, the command still exits with 5.
 
 **Test.** `ARejectedChange.*`, of the simulator's operators. The command has the same rule, and no test of its own.

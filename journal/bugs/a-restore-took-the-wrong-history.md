@@ -6,9 +6,9 @@
 
 **Cause.** The command names a copy by its number alone, and the coordinator took the first that it had.
 
-**Fix.** A number that status calls lost stands only for the routers' copy. While the store has it too, the command is refused.
+**A first fix** refused a number that both the store and routers had. Coordinators that have forked store nothing, so their numbers never part, and there the answering one's copy still won.
 
-**Still open.** We first refused any number that two copies had. But coordinators that have forked store nothing, so their numbers never part, and a test could not end its fork. There the answering
-coordinator's copy still wins. The command should name a copy by its mark.
+**Fix.** A history has a name, which is a hash of its last change, and status prints the whole command. A number that fits two histories is refused without that name. We had meant to use the version's mark,
+but every plan changes that, so the command would be stale before it was typed.
 
-**Test.** `NodesAheadOfTheStore.ARestoreRefusesANumberThatBothHistoriesHave`.
+**Test.** `NodesAheadOfTheStore.ARestoreRefusesANumberThatBothHistoriesHave`, `TwinVersion.IsRestoredOnlyByTheNameOfItsHistory`.

@@ -88,16 +88,19 @@ void AddPrice(CLI::App& app, const std::shared_ptr<Flags>& flags) {
 
 void AddDrains(CLI::App& app, const std::shared_ptr<Flags>& flags) {
   CLI::App& drain =
-      AddChange(app, "drain", "Move traffic off hosts, cells or regions", [flags](Request& request) {
+      AddChange(app, "drain", "Move traffic off hosts, matchers or regions", [flags](Request& request) {
         request.mutable_drain()->mutable_names()->Add(flags->names.begin(), flags->names.end());
       });
   drain.footer("Example: tariff drain east/gen1/3 west --wait");
-  CLI::App& undrain =
-      AddChange(app, "undrain", "Let traffic back onto hosts, cells or regions", [flags](Request& request) {
+  CLI::App& undrain = AddChange(
+      app, "undrain", "Let traffic back onto hosts, matchers or regions", [flags](Request& request) {
         request.mutable_undrain()->mutable_names()->Add(flags->names.begin(), flags->names.end());
       });
   for (CLI::App* command : {&drain, &undrain}) {
-    command->add_option("names", flags->names, "Regions, cells, and hosts as REGION/CLASS/NAME")->required();
+    command
+        ->add_option("names", flags->names,
+                     "Regions, hosts as REGION/CLASS/NAME, and matchers by their --cell label")
+        ->required();
   }
 }
 

@@ -29,6 +29,7 @@ std::string Counted(uint64_t count, const char* noun) {
 struct Flags {
   std::string file;
   std::string base_file;
+  std::string history;
   std::optional<uint64_t> version;
   uint32_t limit = 20;
   bool exact = false;
@@ -236,11 +237,13 @@ void AddRestore(CLI::App& policy, const FlagsPtr& flags) {
       "restore", "Store a coordinator's copy of a version, after the store has lost versions");
   AddVersion(command, "version", *flags, "As `tariff status` names it. Changes that it lacks are given up")
       ->required();
+  command.add_option("--history", flags->history, "Which one, if two histories have that version");
   Printer print = AddJsonFlag(command);
   OnRun(command, [flags, print = std::move(print), connect = AddFleetFlags(command)] {
     const absl::StatusOr<Operator> fleet = connect();
     if (!fleet.ok()) return fleet.status();
-    const absl::StatusOr<wire::ChangeResult> result = fleet->Restore(Version{flags->version.value_or(0)});
+    const absl::StatusOr<wire::ChangeResult> result =
+        fleet->Restore(Version{flags->version.value_or(0)}, flags->history);
     if (result.ok()) print(*result, absl::StrCat("Stored as version ", result->version(), ".\n"));
     return result.status();
   });

@@ -125,6 +125,17 @@ TEST_F(Doctored, AShortageOfProcessorTimeExcusesRefusalsButNoCollapse) {
   EXPECT_THAT(Broken(), ElementsAre("refused_by_worst_pressure"));
 }
 
+TEST_F(Doctored, OfTwoShortagesTheGraverIsChargedAndKeepsItsLimit) {
+  AddEvents(
+      "[[events]]\nat_s = 9\nfor_s = 3\ndo = 'squeeze'\ncores = 0.4\n"
+      "[[events]]\nat_s = 10.4\nfor_s = 0.2\ndo = 'stall'\nrole = 'router'\nshare = 0.05\nlength_ms = [5, "
+      "65]");
+  RefuseBetween(10500ms, 11s, v1::Refusal::NO_TIME);
+  EXPECT_THAT(Broken(), IsEmpty());
+  RefuseBetween(9s, 12s, v1::Refusal::NO_TIME);
+  EXPECT_THAT(Broken(), ElementsAre("refused_by_worst_pressure"));
+}
+
 TEST_F(Doctored, UsersWithNoRegionInReachMayBeRefused) {
   AddEvents("[[events]]\nat_s = 9\ndo = 'kill'\nrole = 'router'\nfor_s = 2");
   RefuseBetween(9s, 11s, v1::Refusal::UNREACHABLE);

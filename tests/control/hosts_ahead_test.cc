@@ -187,7 +187,7 @@ TEST_F(KnownBugOfLostVersions, ARouterThatOutlastsTheLineageIsTakenForOneThatHol
   EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), 0);
 }
 
-TEST_F(KnownBugOfLostVersions, AHostThatRestartsWithItsMatchersServesWithoutTheLostChange) {
+TEST_F(NodesAheadOfTheStore, AHostThatRestartsWithItsMatchersDoesNotServeWithoutTheLostChange) {
   LoseACutAndCountPastIt({Kind::kCoordinator});
   const auto in_the_east = [&](Kind kind) { return run_.fleet().layout().Find(kind, 0); };
   const NodeId host = in_the_east(Kind::kHost).front();
@@ -196,7 +196,65 @@ TEST_F(KnownBugOfLostVersions, AHostThatRestartsWithItsMatchersServesWithoutTheL
   Restart(in_the_east(Kind::kHost));
   RunFor(4s);
   ASSERT_THAT(FormatStatus(StatusAt(coordinators_.back())), testing::HasSubstr("has lost"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(run_.fleet().role(host)->Serving()), "Serving");
+  EXPECT_FALSE(run_.fleet().role(host)->Serving());
+}
+
+TEST_F(NodesAheadOfTheStore, ALostCutCanBeRestoredThoughItsHoldersHaveRestartedSinceItWasNamed) {
+  const Version lost{static_cast<uint64_t>(LoseACutAndCountPastIt({Kind::kCoordinator}) / 6)};
+  for (const Kind kind : {Kind::kMatcher, Kind::kGateway, Kind::kHost}) Restart(All(kind));
+  RunFor(15s);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0);
+  const std::string awaits = StatusAt(coordinators_[0]).store_awaits();
+  const std::string command = "restore " + std::to_string(Number(lost)) + " --history ";
+  ASSERT_THAT(awaits, testing::HasSubstr(command));
+  ASSERT_TRUE(RestoreCopy(lost, 1, awaits.substr(awaits.find(command) + command.size(), 8)).has_changed());
+  RunFor(8s);
+  EXPECT_DOUBLE_EQ(store().newest()->policy().fleet_budget(), 0.396);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
+  EXPECT_FALSE(StatusAt(coordinators_[0]).store_behind());
+}
+
+TEST_F(KnownBugOfLostVersions, OneThatWasNamedIsForgottenIfTheCoordinatorsRestartWithItsHolders) {
+  LoseACutAndCountPastIt({Kind::kCoordinator});
+  for (const Kind kind : {Kind::kCoordinator, Kind::kMatcher, Kind::kGateway, Kind::kHost})
+    Restart(All(kind));
+  RunFor(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0), "tariff_serving");
+}
+
+TEST_F(KnownBugOfLostVersions, OneThatOnlyHostsHeldIsForgottenWhenTheyRestart) {
+  LoseACutAndCountPastIt({Kind::kCoordinator, Kind::kMatcher, Kind::kGateway});
+  Restart(All(Kind::kHost));
+  RunFor(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0), "tariff_serving");
+}
+
+TEST_F(NodesAheadOfTheStore, AnOverdueCapDoesNotForkTheHistoryBeforeRoutersAreHeard) {
+  wire::AdminRequest request;
+  wire::Policy::PowerCap& cap = *request.mutable_change()->mutable_set_cap();
+  cap.set_name("short");
+  cap.set_share(0.9);
+  cap.set_end(100);
+  request.mutable_change()->set_unix_ms(1000);
+  ASSERT_TRUE(Ask(request).has_changed());
+  // The simulated planner's clock is that of the last change.
+  request.mutable_change()->mutable_budget()->set_share(0.99);
+  request.mutable_change()->set_unix_ms(200'000);
+  const size_t old_disk = Ask(request).changed().version();
+  RunFor(1s);
+  for (int step = 0; step < 5; ++step) SetBudget(0.4 - step * 0.001);
+  RunFor(1s);
+  for (const NodeId node : coordinators_) engine().Kill(node);
+  store().Rewind(old_disk);
+  ASSERT_EQ(store().newest()->policy().power_caps_size(), 1);
+  CutRoutersFromCoordinators();
+  Restart(coordinators_);
+  RunFor(10s);
+  Heal();
+  RunFor(8s);
+  EXPECT_DOUBLE_EQ(store().newest()->policy().fleet_budget(), 0.396);
+  EXPECT_EQ(store().newest()->policy().power_caps_size(), 0);
+  EXPECT_FALSE(StatusAt(coordinators_[0]).store_behind());
 }
 
 enum StayDown { kNone, kHalfOfTheCoordinators, kThoseAndAMatcher };

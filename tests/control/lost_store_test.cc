@@ -88,7 +88,9 @@ class ForkedStore : public SmallFleet {
     EXPECT_THAT(FormatStatus(StatusAt(coordinators_[0])),
                 testing::AllOf(HasSubstr("tariff policy restore"),
                                HasSubstr("version " + std::to_string(Number(Held(late_)->version())))));
-    EXPECT_TRUE(RestoreCopy(Held(holder)->version(), static_cast<int64_t>(++changes_)).has_changed());
+    const std::string history = HistoryName(TipOf(Held(holder)->state()));
+    EXPECT_TRUE(
+        RestoreCopy(Held(holder)->version(), static_cast<int64_t>(++changes_), history).has_changed());
     RunFor(3s);
     EXPECT_EQ(Metric(Kind::kCoordinator, "tariff_store_behind"), 0);
     EXPECT_EQ(BudgetAt(late_), BudgetAt(coordinators_[0]));
@@ -482,6 +484,12 @@ TEST_F(TwinVersion, OfACoordinatorWaitsForTheOperatorAndNothingIsBuiltOnIt) {
   EXPECT_LT(BudgetAfterKeepingTheStores(), 0.4);
   for (const NodeId node : coordinators_) EXPECT_LT(BudgetAt(node), 0.4);
   EXPECT_LT(store().newest()->policy().fleet_budget(), 0.4);
+}
+
+TEST_F(TwinVersion, IsRestoredOnlyByTheNameOfItsHistory) {
+  CountUpWithout({late_});
+  EXPECT_THAT(RestoreCopy(lost_).error(), HasSubstr("--history " + HistoryName(TipOf(Held(late_)->state()))));
+  EXPECT_DOUBLE_EQ(BudgetAfterKeeping(late_), 0.87);
 }
 
 TEST_F(LostStore, NamesAndKeepsRefusingRoutersWhoseVersionsNumberIsUsedAgain) {

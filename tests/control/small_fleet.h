@@ -67,8 +67,9 @@ class SmallFleet : public testing::Test {
     return Ask(request).changed().version();
   }
   // As `tariff policy restore` does.
-  wire::AdminResponse RestoreCopy(Version version, int64_t unix_ms = 1) {
+  wire::AdminResponse RestoreCopy(Version version, int64_t unix_ms = 1, const std::string& history = "") {
     wire::AdminRequest request;
+    request.mutable_restore()->set_history(history);
     request.mutable_restore()->set_version(Number(version));
     request.mutable_restore()->set_unix_ms(unix_ms);
     return Ask(request);

@@ -97,3 +97,17 @@ def like(fleet, node, name, /, **flags):
         command[command.index(f"--{flag}") + 1] = str(value)
     log = str(fleet.folder / (re.sub(r"\W", "-", name) + ".log"))
     return dataclasses.replace(node, name=name, command=command, http=flags["http"], log=log)
+
+
+def list_cells(fleet):
+    """Only a cell that the policy lists has hosts of its own. The demo's are labels of matchers."""
+    tables = ""
+    for cell in sorted({host.cell for host in fleet.find("host")}):
+        hosts = [host for host in fleet.find("host") if host.cell == cell]
+        matchers = [matcher.address for matcher in fleet.find("matcher") if matcher.cell == cell]
+        tables += f'\n[cells.{cell}]\nregion = "{hosts[0].region}"\nmatchers = {json.dumps(matchers)}\n'
+        for hardware in sorted({host.name.split("/")[1] for host in hosts}):
+            numbers = [int(host.name.split("/")[2]) for host in hosts if f"/{hardware}/" in host.name]
+            tables += f"hosts.{hardware} = {{ first = {min(numbers)}, count = {len(numbers)} }}\n"
+    policy = edited_policy(fleet, lambda text: re.sub(r"^hosts = .*\n", "", text, flags=re.M) + tables)
+    fleet.tariff("policy", "apply", policy, "--wait")

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from operating import await_answers, await_status, failures
+from operating import await_answers, await_status, failures, list_cells, samples
 
 pytestmark = pytest.mark.faults
 
@@ -31,14 +31,23 @@ def fleet(make_fleet):
     assert not [row for row in rows if int(row["received_us"]) - int(row["sent_us"]) > DEADLINE_US]
 
 
+def answers_of(hosts):
+    return [samples(host)["tariff_host_answers_total"] for host in hosts]
+
+
 def test_drains_lose_nothing(fleet):
+    list_cells(fleet)
     for place in ("east/gen3/0", "east-1", "east"):
         drained = [host for host in fleet.find("host") if place in (host.name, host.cell, host.region)]
         fleet.tariff("drain", place, "--wait")
         time.sleep(DEADLINE_US / 1e6)
+        others = [host for host in fleet.find("host") if host not in drained]
+        before = answers_of(drained)
+        await_answers(others, 200)
+        assert answers_of(drained) == before
         for host in drained:
             host.stop()
-        await_answers([host for host in fleet.find("host") if host not in drained], 1600)
+        await_answers(others, 1600)
         for host in drained:
             fleet.start(host)
         fleet.tariff("undrain", place, "--wait")

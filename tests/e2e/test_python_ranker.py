@@ -1,6 +1,7 @@
 """examples/python beside stock hosts: as it is, with a model added, and with a ranker that hangs or fails."""
 
 import importlib
+import re
 import subprocess
 import sys
 import threading
@@ -276,3 +277,15 @@ def test_with_every_ranker_bad_status_says_that_the_fleet_is_down(pair, example_
     for ranker in pair.rankers:
         ranker.spoil("letters", fault)
     wait_for(lambda: health() == "DOWN", "the outage to show")
+
+
+def test_the_manuals_commands_work_when_pasted(tmp_path):
+    blocks = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/integration.md").read_text(), re.S)
+    script, = (block for block in blocks if "ranker.py" in block)
+    # The page's ports are fixed, so it gets a network of its own. Its processes end with the namespace.
+    alone = "unshare --map-root-user --net --pid --fork --kill-child --mount-proc".split()
+    script = f'ip link set lo up\nPATH="{BIN}:$PATH"\n' + script.replace("/tmp/spell", f"{tmp_path}/spell")
+    result = subprocess.run([*alone, "bash", "-c", script], cwd=ROOT, capture_output=True, text=True,
+                            timeout=120)
+    assert f"thorough {WORD}" in result.stdout, result.stdout + result.stderr
+    assert "UNAVAILABLE: failed to connect" not in result.stderr

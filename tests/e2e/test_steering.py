@@ -1,7 +1,6 @@
 """Budgets, floors, pins and drains, as the requests feel them."""
 
 import json
-import re
 import signal
 import time
 from pathlib import Path
@@ -19,6 +18,7 @@ from operating import (
     edited_policy,
     failures,
     host_of,
+    list_cells,
     rank,
     region_of,
     samples,
@@ -134,20 +134,6 @@ def test_shadow_mode_logs_what_it_would_have_chosen_without_a_file(fleet):
     fleet.tariff("pin", "--shadow", "--wait")
     line = f"request 77 got 200_none, and Tariff would have chosen {rank(fleet, '--id', 77)['shadow_depth']}"
     wait_for(lambda: any(line in Path(node.log).read_text() for node in fleet.find("matcher")), "the line")
-
-
-def list_cells(fleet):
-    """Only a cell that the policy lists has hosts of its own. The demo's are labels of matchers."""
-    tables = ""
-    for cell in sorted({host.cell for host in fleet.find("host")}):
-        hosts = [host for host in fleet.find("host") if host.cell == cell]
-        matchers = [matcher.address for matcher in fleet.find("matcher") if matcher.cell == cell]
-        tables += f'\n[cells.{cell}]\nregion = "{hosts[0].region}"\nmatchers = {json.dumps(matchers)}\n'
-        for hardware in sorted({host.name.split("/")[1] for host in hosts}):
-            numbers = [int(host.name.split("/")[2]) for host in hosts if f"/{hardware}/" in host.name]
-            tables += f"hosts.{hardware} = {{ first = {min(numbers)}, count = {len(numbers)} }}\n"
-    policy = edited_policy(fleet, lambda text: re.sub(r"^hosts = .*\n", "", text, flags=re.M) + tables)
-    fleet.tariff("policy", "apply", policy, "--wait")
 
 
 @pytest.mark.parametrize("place", ["east/gen3/0", "east-1", "east"])

@@ -1,4 +1,4 @@
-// Open bugs that random faults find. Each shows on some seeds only, so its test plays them until one does.
+// Bugs that random faults find. Each shows on some seeds only, so its test plays them until one does.
 #include <gtest/gtest-spi.h>
 
 #include <algorithm>
@@ -30,12 +30,12 @@ bool HoldsOnEverySeed(Scenario scenario, absl::FunctionRef<bool(const Trial&)> h
   return true;
 }
 
-// Their baselines are lost on the way back, and their callers try a neighbour before they go abroad.
-TEST(KnownBug, RoutersThatAllStopRefuseRequestsThatTheyHadSentAbroad) {
+// Their baselines are lost on the way back, so their callers have little time left to go abroad.
+TEST(StoppedRouters, RequestsThatTheyHadSentAbroadAreAnswered) {
   const bool holds = HoldsOnEverySeed(
       Script(6s, kTwoWideRegions, R"({ at_s = 4, do = "pause", role = "router", region = "east" })"),
       [](const Trial& trial) { return trial.Unanswered() <= std::ssize(trial.records()) / 10'000; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
+  EXPECT_TRUE(holds);
 }
 
 bool EastIsServedBesideASqueezedWest(Duration duration, std::string_view fleet) {

@@ -20,7 +20,9 @@ class HostNamesakes : public testing::Test {
     options.parts.host = [this](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
                                 Ledger* ledger) {
       const Edit count = [this, number = config.number](wire::Message& message) {
-        answers_[number] += message.reply().has_answer() ? 1 : 0;
+        if (!message.reply().has_answer()) return;
+        ++answers_[number];
+        versions_[number].insert(message.reply().answer().version());
       };
       if (claims_) config.number = 0;
       return MakeHost(std::move(config), taps_.emplace_back(network, count), ranker, lanes, ledger);
@@ -47,6 +49,7 @@ class HostNamesakes : public testing::Test {
 
   bool claims_ = false;
   std::map<uint32_t, int> answers_;
+  std::map<uint32_t, std::set<uint64_t>> versions_;
   std::deque<Liar> taps_;
   std::optional<Trial> trial_;
 };
@@ -55,6 +58,22 @@ TEST_F(HostNamesakes, TheSecondGetsNoWorkUntilTheFirstEnds) {
   EXPECT_EQ(Answering(4s), std::vector{0});
   engine().Kill(host(0));
   EXPECT_EQ(Answering(1s), std::vector{1});
+}
+
+TEST_F(HostNamesakes, TheSecondStatesNoOlderVersionThanTheFirstDid) {
+  Answering(2s);
+  // A plan reaches a host only with its next beat.
+  sim::StoreCluster& store = trial_->run().fleet().store();
+  for (int step = 0; step < 20; ++step) {
+    wire::State plan = store.newest()->state();
+    plan.set_version(plan.version() + 1);
+    store.Restore(Snapshot::Make(plan).value());
+    Answering(30ms);
+  }
+  engine().Kill(host(0));
+  versions_[1].clear();
+  ASSERT_EQ(Answering(1s), std::vector{1});
+  EXPECT_GE(*versions_[1].begin(), *versions_[0].rbegin());
 }
 
 TEST_F(HostNamesakes, TheFirstLeavesItsNameOnlyWhileItIsSilent) {

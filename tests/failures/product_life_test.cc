@@ -8,6 +8,7 @@
 #include "absl/strings/str_format.h"
 #include "failures/reshaping.h"
 #include "lab/random_faults.h"
+#include "tariff/admin/change.h"
 #include "tariff/admin/response.h"
 #include "tariff/policy/products.h"
 
@@ -183,14 +184,16 @@ TEST_P(ProductLife, DisturbsNoOtherProductAndLeavesNoTrace) {
 INSTANTIATE_TEST_SUITE_P(, ProductLife, ::testing::Range(0, Seeds()));
 
 // The second copy stands for one that lay in a paused coordinator's socket.
-TEST(KnownBug, ALateCopyOfARejectedChangeIsApplied) {
+TEST(ARejectedChange, IsNotAppliedByALateCopy) {
   Reshaping trial(Script(4s, kFleet));
   wire::AdminRequest removal;
   removal.mutable_change()->set_id(1);
   removal.mutable_change()->set_product("search");
   removal.mutable_change()->mutable_remove_product();
+  wire::AdminRequest retry = removal;
+  retry.mutable_change()->set_in_doubt(true);
   bool rejected = false;
-  trial.run().Ask(removal,
+  trial.run().Ask(retry,
                   [&](Time, const wire::AdminResponse& response) { rejected = !response.has_changed(); });
   trial.Until(1s);
   ASSERT_TRUE(rejected);
@@ -202,11 +205,11 @@ TEST(KnownBug, ALateCopyOfARejectedChangeIsApplied) {
   ASSERT_TRUE(TableOf(trial.newest().policy(), "search"));
   trial.run().Ask(removal, [](Time, const wire::AdminResponse&) {});
   trial.Until(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(TableOf(trial.newest().policy(), "search")), "search");
+  EXPECT_TRUE(TableOf(trial.newest().policy(), "search"));
 }
 
 // Its first copy may lie in a paused coordinator's socket, and be stored once the product exists.
-TEST(ARejectedChange, IsInDoubtOnlyIfAnEarlierAttemptGotNoReply) {
+TEST(ARejectedChange, IsStoredOnlyIfAnEarlierAttemptGotNoReply) {
   for (const bool pauses : {false, true}) {
     Reshaping trial(Script(4s, kFleet));
     wire::AdminRequest removal;
@@ -224,8 +227,8 @@ TEST(ARejectedChange, IsInDoubtOnlyIfAnEarlierAttemptGotNoReply) {
     trial.Until(2s);
     for (const NodeId member : members) trial.engine().Resume(member);
     trial.run().Finish();
-    EXPECT_FALSE(outcome.ok());
-    EXPECT_EQ(absl::IsUnknown(outcome), pauses) << outcome;
+    EXPECT_TRUE(absl::IsInvalidArgument(outcome)) << outcome;
+    EXPECT_EQ(IsRejected(trial.newest(), removal.change()), pauses);
   }
 }
 

@@ -27,5 +27,16 @@ TEST(UnsteadyMachine, ItsGatewayIsLeftAndItsCellGetsPlentyButNotTheDearestReques
   EXPECT_LT(there[1] / requests[1], 0.05);
 }
 
+TEST(UnsteadyHost, TheOnlyAcceleratorGetsTheDearestRequestsBackAsSoonAsItAnswers) {
+  Trial trial(Script(5s, R"(
+      deadline_ms = 60
+      classes.card = { lanes = 2, speed = { light = 7, medium = 12, large = 20, rerank = 22 } }
+      classes.cpu = { lanes = 4, speed = { light = 1, medium = 1, large = 1, rerank = 1 } }
+      regions.east = { hosts = { card = 1, cpu = 2 }, rate = 1000 })",
+                     R"({ at_s = 1.7, for_s = 0.2, do = "pause", class = "card" })"));
+  trial.FinishAndCheck();
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.98);
+}
+
 }  // namespace
 }  // namespace tariff::lab

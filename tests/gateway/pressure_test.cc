@@ -58,6 +58,13 @@ TEST_F(UnderDelay, MachinesThatAreAlwaysSlowRecoverFromACollapseAsSoon) {
   EXPECT_EQ(pressure_.Shed(now_), 0);
 }
 
+TEST_F(UnderDelay, RefusalsEndAsSoonWhenFewRequestsCome) {
+  Run(3s, [] { return 180ms; });
+  ASSERT_GT(pressure_.Shed(now_), 0.8);
+  for (int sample = 0; sample < 3; ++sample) pressure_.Add(now_ += 300ms, 2ms, 180ms);
+  EXPECT_EQ(pressure_.Shed(now_), 0);
+}
+
 TEST_F(UnderDelay, AfterACollapseALittleDelayTakesAllDepthAndRefusesNothing) {
   Run(2s, [] { return 2ms; });
   Run(300ms, [] { return 150ms; });

@@ -140,6 +140,20 @@ TEST_F(WorstCases, OnlyTheFirstCallOfASlowSpellOrASingleItemCanOverspend) {
   }
 }
 
+TEST_F(WorstCases, CallsThatCostLittleByThemselvesMayTurnTwentyTimesSlower) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    Random random(seed);
+    batch_items_ = seed % 2 == 0 ? 0 : 8192;
+    call_ = FromMillis(0.1 * random.Uniform());
+    item_us_ = {{"light", 10}, {"heavy", 100}};
+    Begin(0.3 + 0.6 * random.Uniform(), kCheapBaseline);
+    for (const Time until = now_ + 3s; now_ < until; RunFor(FromMillis(50 * random.Uniform()))) Admit();
+    for (auto& [scorer, item_us] : item_us_) item_us *= 20;
+    for (const Time until = now_ + 1s; now_ < until; RunFor(25ms)) Admit();
+    EXPECT_LE(peak_, 1.05) << "seed " << seed << " at " << allowance_;
+  }
+}
+
 TEST_F(WorstCases, WorkThatReachesItsRankerLateStillKeepsToTheBudgetThere) {
   item_us_["light"] = 80;
   Begin(0.3, R"(scorers.light.item_cost_us = 80

@@ -63,6 +63,15 @@ bool Starved(const Scenario& scenario, int region, int second) {
   });
 }
 
+double ShareExcused(const Scenario& scenario, const Event& event, Duration time) {
+  if (event.kind != Event::Kind::kSqueeze) return event.kind == Event::Kind::kStall ? event.stalls.share : 0;
+  double rate = 0;
+  for (int origin = 0; origin < scenario.region_count(); ++origin)
+    rate += event.region.value_or(origin) == origin ? scenario.regions[origin].RateAt(Seconds(time)) : 0;
+  const double served = kLeastAnswersACore * event.cores;
+  return rate > served ? 1 - served / rate : 0;
+}
+
 double ServedUnderPressure(const Scenario& scenario, int second, double requests,
                            absl::FunctionRef<double(int region)> part_of) {
   for (const Event& event : scenario.events) {

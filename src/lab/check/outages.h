@@ -17,6 +17,9 @@ constexpr double kLeastAnswersACore = 1000;
 bool Starves(const Event& event, Duration deadline);
 // Whether one such touches the region in the second, or ended in the second before.
 bool Starved(const Scenario& scenario, int region, int second);
+// The share of the requests that it strikes at that time which a stall or a squeeze excuses. 0 for other
+// events.
+double ShareExcused(const Scenario& scenario, const Event& event, Duration time);
 // How many of a second's `requests` must still be answered under those events. One in a region excuses only
 // that region's part of them.
 double ServedUnderPressure(const Scenario& scenario, int second, double requests,

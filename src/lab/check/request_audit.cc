@@ -138,12 +138,14 @@ void RequestAudit::AddRefusal(const RecordRow& row) {
 }
 
 // A fault of nodes that carry requests explains refusals for a second. Packet loss and a shortage of
-// processor time do so for as long as they last, too.
+// processor time do so for as long as they last, too. Of two shortages the graver is charged, or adding a
+// slight one would fail a run that refuses no more for it.
 int RequestAudit::FaultBehind(const RecordRow& row) const {
   const auto rank = [&](const Event& event) {
     // Pressure elsewhere must not hide a fault's refusals from the fault's tighter limit.
     const bool here = event.region.value_or(row.request.origin) == row.request.origin;
-    return std::tuple(event.IsPressure() ? (here ? 1 : -1) : 0, event.loss < 1, event.at);
+    return std::tuple(event.IsPressure() ? (here ? 1 : -1) : 0, event.loss < 1,
+                      ShareExcused(scenario_, event, row.request.due), event.at);
   };
   const Duration deadline = DeadlineOf(scenario_, row.request);
   int found = -1;

@@ -24,9 +24,11 @@ void Operators::Ask(Time now, wire::AdminRequest request, Done done, Time until)
 void Operators::OnOpen(Time now, LinkId link, const Credential& /*peer*/) {
   const auto question = questions_.find(attempts_[link].question);
   if (question == questions_.end()) return Fail(now, link);
+  wire::AdminRequest& request = question->second.request;
+  if (request.has_change() && question->second.unanswered > 0) request.mutable_change()->set_in_doubt(true);
   ++question->second.unanswered;
   wire::Message message;
-  *message.mutable_admin_request() = question->second.request;
+  *message.mutable_admin_request() = request;
   network_.Send(link, std::move(message));
 }
 
@@ -39,7 +41,8 @@ void Operators::OnMessage(Time now, LinkId link, wire::Message&& message) {
   if (response.code() != static_cast<int>(absl::StatusCode::kUnavailable)) {
     if (const auto question = questions_.extract(response.tag())) {
       const Question& asked = question.mapped();
-      const bool in_doubt = response.code() != 0 && asked.request.has_change() && asked.unanswered > 0;
+      const bool in_doubt =
+          response.code() != 0 && !response.settled() && asked.request.has_change() && asked.unanswered > 0;
       asked.done(now, in_doubt ? FailedResponse(RejectedAfterSilence(StatusOf(response))) : response);
     }
   }

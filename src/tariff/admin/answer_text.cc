@@ -68,8 +68,9 @@ std::string FormatExplanation(const v1::Answer& answer) {
                      step.bought() ? "yes" : "no"});
   }
   const std::vector<Row> rows = {
-      {"Prices", absl::StrCat("plan ", Figure(explanation.plan_price()), ", cell ", explanation.cell(), " ",
-                              Figure(explanation.cell_price()), ", host ", Figure(explanation.host_price()))},
+      {"Prices",
+       absl::StrCat("plan ", Figure(explanation.plan_price()), ", matcher ", explanation.cell(), " ",
+                    Figure(explanation.cell_price()), ", host ", Figure(explanation.host_price()))},
       {"Time", absl::StrFormat("the host had %.0f ms, and %.0f ms of work planned",
                                explanation.time_left_ms(), explanation.backlog_ms())}};
   return absl::StrCat(

@@ -267,6 +267,10 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
     return spared;
   if (absl::Status safe = CheckBudgets(request, current.state()); !safe.ok()) return safe;
 
+  if (IsRejected(current.state(), request))
+    return absl::FailedPreconditionError(
+        "another attempt at this change was rejected; run the command again");
+
   const uint64_t version = Number(current.version()) + 1;
   // A job that applies one file every hour must not push the real changes out of the history. But a reason
   // that the history lacks would be lost.
@@ -295,6 +299,16 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   if (static_cast<size_t>(differences.size()) > kMaxReported)
     differences.erase(differences.begin() + kMaxReported, differences.end());
   return proposal;
+}
+
+bool IsRejected(const wire::State& state, const Request& request) {
+  return std::ranges::count(state.change().recent_ids(), ~request.id()) > 0;
+}
+
+wire::State WithRejection(wire::State state, const Request& request) {
+  state.set_version(state.version() + 1);
+  Remember(~request.id(), state.version(), *state.mutable_change());
+  return state;
 }
 
 bool IsPlan(const wire::State& state) {

@@ -32,6 +32,11 @@ struct Proposal {
 absl::StatusOr<Proposal> Propose(const Snapshot& current, const wire::ChangeRequest& request,
                                  const std::string& author);
 
+// The next version, which only adds a receipt for the request's rejection: the complement of its id.
+// `Propose` then fails for every copy of it, whatever the policy comes to allow.
+wire::State WithRejection(wire::State state, const wire::ChangeRequest& request);
+bool IsRejected(const wire::State& state, const wire::ChangeRequest& request);
+
 // Makes the request's edit and validates the outcome. Returns what it changed and kept, without a version.
 absl::StatusOr<wire::ChangeResult> Edit(const wire::ChangeRequest& request, wire::Policy& policy);
 

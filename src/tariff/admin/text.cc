@@ -176,7 +176,7 @@ std::string Regions(const Status& status) {
 
 std::string Classes(const Status& status) {
   std::vector<Row> rows = {{"CLASS", "HOSTS", "RESTING", "SPEND", "ALLOWANCE", "USED", "PLAN PRICE",
-                            "CELL PRICE", "FLOOR", "BACKLOG"}};
+                            "MATCHER PRICE", "FLOOR", "BACKLOG"}};
   for (const auto& region : status.regions()) {
     for (const auto& pool : region.classes()) {
       const auto sum = [&](std::string figure) {

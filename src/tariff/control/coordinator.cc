@@ -116,6 +116,8 @@ void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, wire::Messa
 }
 
 void MeshCoordinator::OnReadRequest(Time now, LinkId link, const wire::ReadRequest& request) {
+  // A node that has restarted may have had either history, so neither is sure to be as new.
+  if (refill_.OtherHistory()) return;
   store_.Read(now, [this, link, request](Time /*at*/, const absl::StatusOr<SnapshotPtr>& read) {
     if (read.ok() && *read && !store_.Behind()) quorum_.Answer(link, request, **read);
   });

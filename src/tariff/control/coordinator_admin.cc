@@ -43,17 +43,16 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
     return fail(absl::UnavailableError("the coordinator has yet to hear every region"));
   if (request.has_restore()) return Restore(now, link, caller.name, request);
   const bool was_changing = desk_.changing();
-  desk_.OnRequest(now, link, caller, request);
+  // A change's time begins and ends caps, so the clock of an operator's own machine must not decide it.
+  wire::AdminRequest timed = request;
+  if (timed.has_change() && config_.unix_ms) timed.mutable_change()->set_unix_ms(config_.unix_ms());
+  desk_.OnRequest(now, link, caller, timed);
   if (desk_.changing() && !was_changing) Share(now, Audience::kAll);
 }
 
 void MeshCoordinator::Restore(Time now, LinkId link, const std::string& author,
                               const wire::AdminRequest& request) {
-  FleetView view;
-  ahead_.Fill(view);
-  const bool lost =
-      std::ranges::count(view.ahead, Version{request.restore().version()}, &FleetView::Router::version) > 0;
-  absl::StatusOr<wire::State> next = refill_.Restore(now, request.restore(), author, lost);
+  absl::StatusOr<wire::State> next = refill_.Restore(now, request.restore(), author, ahead_.Tips());
   if (!next.ok()) return desk_.Respond(link, request.tag(), FailedResponse(next.status()));
   tenure_.Claim(*next);
   rolls_.Sign(now, *next);

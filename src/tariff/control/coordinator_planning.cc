@@ -38,6 +38,8 @@ void MeshCoordinator::Govern(Time now) {
 }
 
 void MeshCoordinator::MakeDueChange(Time now) {
+  // A change that no router can get yet gains nothing, and would fork the history if they hold a lost one.
+  if (first_report_at_ > now - kWarmUp && ShareHeard(now) < 1) return;
   const int64_t unix_ms = config_.unix_ms ? config_.unix_ms() : snapshot()->state().change().unix_ms();
   std::optional<wire::ChangeRequest> move =
       now < warm_at_ ? std::nullopt : DuePowerCap(unix_ms, snapshot()->state());

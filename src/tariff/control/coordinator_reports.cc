@@ -42,6 +42,7 @@ bool MeshCoordinator::File(Time now, const wire::CellReport& report) {
       store_.Disowns(Version{report.version()}, report.mark()))
     return false;
   if (!reports_.Add(now, report)) return false;
+  first_report_at_ = std::min(first_report_at_, now);
   registrar_.OnReport(now, report);
   if (ReportBatch::IsUrgent(report)) {
     share_at_ = std::min(share_at_, now + kHurry);

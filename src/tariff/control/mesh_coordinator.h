@@ -214,6 +214,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   // When it first had a version, unless that began the fleet.
   Time first_version_at_ = kLongAgo;
   Time warm_at_;
+  // Until routers have spoken, nothing shows that the store has not gone back.
+  Time first_report_at_ = kNever;
   Time shown_at_ = kLongAgo;
   Time tick_at_ = kNever;
   Time ticked_at_;

@@ -163,7 +163,7 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
     if (absl::Status may = MayChange(change.author, change.request, current->policy()); !may.ok())
       proposal = may;
   }
-  if (!proposal.ok()) return fresh ? Finish(now, proposal.status()) : ReadAndAttempt(now);
+  if (!proposal.ok()) return fresh ? Reject(now, *current, proposal.status()) : ReadAndAttempt(now);
   const std::optional<wire::Policy>& policy = proposal->policy;
   if (!policy) return Finish(now, proposal->result);
   if (now >= change.give_up_at) {
@@ -173,7 +173,7 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
   FleetView view;
   reports_.Fill(now, view);
   if (absl::Status known = CheckMatchers(current->policy(), view, change.request); !known.ok())
-    return Finish(now, known);
+    return Reject(now, *current, known);
   if (!quorum_.CanRelease(now)) {
     return Finish(
         now, absl::UnavailableError("the coordinator hears too few others: a change needs half of them"));
@@ -184,7 +184,7 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
     const PipelinePtr& before = current->pipelines().Named(table.name());
     const bool stands = before && before->learning().frozen_model() == frozen;
     if (frozen != 0 && !stands && frozen != change.found_models[table.name()])
-      return FindModelAndAttempt(table.name(), frozen);
+      return FindModelAndAttempt(current, table.name(), frozen);
   }
 
   wire::State next = WithPolicy(current->state(), *policy);
@@ -195,13 +195,26 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
       Retire(name, next);
   }
   *next.mutable_change() = proposal->change;
-  change.replacing = current->version();
-  link_.Swap(now, current->version(), std::move(next),
-             [this, write = ++writes_, result = proposal->result, tried = current->version()](
-                 Time at, const absl::Status& status) {
+  Write(now, std::move(next), proposal->result);
+}
+
+void OperatorDesk::Reject(Time now, const Snapshot& current, const absl::Status& why) {
+  const Change& change = changes_.front();
+  if (IsRejected(current.state(), change.request)) return Finish(now, why, /*settled=*/true);
+  if (!change.request.in_doubt() || change.request.id() == 0 || absl::IsUnknown(why) ||
+      absl::IsUnavailable(why) || now >= change.give_up_at || !quorum_.CanRelease(now))
+    return Finish(now, why);
+  Write(now, WithRejection(current.state(), change.request), why);
+}
+
+void OperatorDesk::Write(Time now, wire::State next, const absl::StatusOr<wire::ChangeResult>& result) {
+  const Version tried{next.version() - 1};
+  changes_.front().replacing = tried;
+  link_.Swap(now, tried, std::move(next),
+             [this, write = ++writes_, result, tried](Time at, const absl::Status& status) {
                if (write != writes_) return;
                changes_.front().replacing.reset();
-               if (status.ok()) return Finish(at, result);
+               if (status.ok()) return Finish(at, result, /*settled=*/true);
                if (absl::IsAborted(status))
                  return link_.known()->version() > tried ? Begin(at) : ReadAndAttempt(at);
                Finish(at, absl::UnavailableError(absl::StrCat(
@@ -217,22 +230,24 @@ void OperatorDesk::ReadAndAttempt(Time now) {
   });
 }
 
-void OperatorDesk::FindModelAndAttempt(const std::string& product, uint64_t origin) {
-  Models(product, [this, product, origin](Time at, const Answer& stored) {
+void OperatorDesk::FindModelAndAttempt(const SnapshotPtr& current, const std::string& product,
+                                       uint64_t origin) {
+  Models(product, [this, current, product, origin](Time at, const Answer& stored) {
     if (!stored.ok()) return Finish(at, stored.status());
     const auto is_it = [&](const std::string& bytes) { return ParseModel(bytes).origin() == origin; };
     if (std::ranges::none_of(stored->models().models(), is_it)) {
-      return Finish(
-          at, absl::InvalidArgumentError(absl::StrCat("frozen_model: the store holds no model ", origin,
-                                                      product == kDefaultProduct ? "" : " of " + product,
-                                                      "; `tariff model list` shows those that it does")));
+      return Reject(
+          at, *current,
+          absl::InvalidArgumentError(absl::StrCat("frozen_model: the store holds no model ", origin,
+                                                  product == kDefaultProduct ? "" : " of " + product,
+                                                  "; `tariff model list` shows those that it does")));
     }
     changes_.front().found_models[product] = origin;
     Begin(at);
   });
 }
 
-void OperatorDesk::Finish(Time now, const absl::StatusOr<wire::ChangeResult>& result) {
+void OperatorDesk::Finish(Time now, const absl::StatusOr<wire::ChangeResult>& result, bool settled) {
   const Change& change = changes_.front();
   if (result.ok()) {
     wire::Message message;
@@ -241,7 +256,9 @@ void OperatorDesk::Finish(Time now, const absl::StatusOr<wire::ChangeResult>& re
     if (change.give_up_at != kLongAgo)
       quorum_.SendAfter(Version{result->version()}, change.caller, std::move(message));
   } else {
-    Respond(change.caller, change.tag, FailedResponse(result.status()));
+    wire::AdminResponse response = FailedResponse(result.status());
+    response.set_settled(settled);
+    Respond(change.caller, change.tag, std::move(response));
   }
   changes_.pop_front();
   if (!changes_.empty()) Begin(now);

@@ -57,8 +57,13 @@ class OperatorDesk {
   void Begin(Time now);
   void Attempt(Time now, const SnapshotPtr& current, bool fresh);
   void ReadAndAttempt(Time now);
-  void FindModelAndAttempt(const std::string& product, uint64_t origin);
-  void Finish(Time now, const absl::StatusOr<wire::ChangeResult>& result);
+  void FindModelAndAttempt(const SnapshotPtr& current, const std::string& product, uint64_t origin);
+  // Stores the rejection first, if another copy of the change may still arrive.
+  void Reject(Time now, const Snapshot& current, const absl::Status& why);
+  // Finishes with `result` once `next` is stored, and begins again if another version has come first.
+  void Write(Time now, wire::State next, const absl::StatusOr<wire::ChangeResult>& result);
+  // `settled` means that the store has a receipt for the outcome.
+  void Finish(Time now, const absl::StatusOr<wire::ChangeResult>& result, bool settled = false);
 
   Network& network_;
   Store& store_;

@@ -1,6 +1,7 @@
 #include "tariff/control/refill.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -17,10 +18,21 @@ constexpr Duration kLinkUp = FromMillis(1500);
 // In the year 2286. A clock that is wrong by more must not use up the numbers.
 constexpr int64_t kLatestUnixMs = 10'000'000'000'000;
 
-std::string Describe(const Snapshot& copy) {
-  const wire::Change& change = copy.state().change();
-  return absl::StrCat("version ", Number(copy.version()), " (last changed by ", change.author(), ": ",
-                      change.summary(), ")");
+std::string Describe(const wire::State& copy) {
+  return absl::StrCat("version ", copy.version(), " (last changed by ", copy.change().author(), ": ",
+                      copy.change().summary(), ")");
+}
+
+std::string CommandToKeep(const wire::State& copy) {
+  return absl::StrCat("`tariff policy restore ", copy.version(), " --history ", HistoryName(TipOf(copy)),
+                      "`");
+}
+
+std::string Choice(const std::string& coordinator, const wire::State& own, const wire::State& other) {
+  return absl::StrCat("it has since taken other changes. ", coordinator, " has ", Describe(own),
+                      ", and the other history has ", Describe(other),
+                      ". Hosts that start serve nothing until you keep the other with ", CommandToKeep(other),
+                      ", or this one with ", CommandToKeep(own));
 }
 
 }  // namespace
@@ -93,38 +105,58 @@ wire::State Refill::Refilled(const Snapshot& kept) const {
   return state;
 }
 
-absl::StatusOr<wire::State> Refill::Restore(Time now, const wire::AdminRequest::Restore& request,
-                                            const std::string& author, bool lost) const {
-  if (!mesh_.snapshot() || !store_.Reachable(now) || store_.BareRestore() || !quorum_.CanRelease(now))
-    return absl::UnavailableError("a restore needs the store, and half of the coordinators with a version");
+absl::StatusOr<const wire::State*> Refill::Find(const wire::AdminRequest::Restore& request,
+                                                const Claims& claims) const {
+  // Plans may have followed since the operator looked.
+  const auto is_meant = [&](const wire::LineageTip& tip, uint64_t changed) {
+    return changed <= request.version() && request.version() <= tip.version() &&
+           (request.history().empty() || request.history() == HistoryName(tip));
+  };
   std::vector<SnapshotPtr> copies = Copies();
   if (routers_copy_) copies.push_back(routers_copy_);
-  const Version wanted{request.version()};
-  auto copy = std::ranges::find(copies, wanted, &Snapshot::version);
-  // Plans may have followed since the operator looked.
-  if (copy == copies.end() && !lost && !Forked() && wanted < mesh_.version() &&
-      wanted >= Version{copies[0]->state().change().version()})
-    copy = copies.begin();
-  if (copy == copies.end())
-    return absl::UnavailableError(absl::StrCat("no coordinator that answered has a copy of version ",
-                                               request.version(), "; this one has ", Describe(*copies[0])));
-  if (lost && *copy != routers_copy_ && !store_.Behind() && !Forked()) {
-    return absl::FailedPreconditionError(
-        absl::StrCat("two histories have a version ", request.version(),
-                     "; make any change first, so that their numbers differ"));
+  std::map<std::string, std::string> histories;
+  const wire::State* found = nullptr;
+  for (const SnapshotPtr& held : copies) {
+    const wire::State* copy = &held->state();
+    if (!is_meant(TipOf(*copy), copy->change().version())) continue;
+    histories.emplace(HistoryName(TipOf(*copy)), Describe(*copy));
+    if (copy->has_policy() && (found == nullptr || found->version() < copy->version())) found = copy;
   }
+  for (const auto& [router, tip] : claims) {
+    if (is_meant(tip, tip.change()))
+      histories.emplace(HistoryName(tip), absl::StrCat("the one that ", router, " holds"));
+  }
+  if (histories.size() > 1) {
+    std::string text = absl::StrCat("at least two histories have a version ", request.version());
+    for (const auto& [name, what] : histories)
+      absl::StrAppend(&text, "; add --history ", name, " for ", what);
+    return absl::FailedPreconditionError(text);
+  }
+  if (found != nullptr) return found;
+  return absl::UnavailableError(absl::StrCat("no coordinator that answered has a copy of version ",
+                                             request.version(),
+                                             request.history().empty() ? "" : " of that history",
+                                             "; this one has ", Describe(mesh_.snapshot()->state())));
+}
+
+absl::StatusOr<wire::State> Refill::Restore(Time now, const wire::AdminRequest::Restore& request,
+                                            const std::string& author, const Claims& claims) const {
+  if (!mesh_.snapshot() || !store_.Reachable(now) || store_.BareRestore() || !quorum_.CanRelease(now))
+    return absl::UnavailableError("a restore needs the store, and half of the coordinators with a version");
+  const absl::StatusOr<const wire::State*> found = Find(request, claims);
+  if (!found.ok()) return found.status();
+  const wire::State& copy = **found;
   // As with a backup, the clock is above any version that a node which is not heard may hold.
-  const uint64_t version =
-      std::max<uint64_t>(Number(std::max(Highest(), (*copy)->version())) + kLostVersions,
-                         1000 * std::clamp<int64_t>(request.unix_ms(), 0, kLatestUnixMs));
-  wire::State present = copies[0]->state();
+  const Version highest = std::max(Highest(), routers_copy_ ? routers_copy_->version() : Version{});
+  const uint64_t version = std::max<uint64_t>(
+      Number(highest) + kLostVersions, 1000 * std::clamp<int64_t>(request.unix_ms(), 0, kLatestUnixMs));
+  wire::State present = mesh_.snapshot()->state();
   present.set_version(version - 1);
-  wire::State state = WithPolicy(present, (*copy)->policy());
-  *state.mutable_change() = (*copy)->state().change();
-  *state.mutable_lineage() = (*copy)->state().lineage();
-  EnterInHistory(
-      state, author,
-      absl::StrCat("restored from version ", Number((*copy)->version()), "; changes that it lacks are lost"));
+  wire::State state = WithPolicy(present, copy.policy());
+  *state.mutable_change() = copy.change();
+  *state.mutable_lineage() = copy.lineage();
+  EnterInHistory(state, author,
+                 absl::StrCat("restored from version ", copy.version(), "; changes that it lacks are lost"));
   state.mutable_change()->set_unix_ms(std::max<int64_t>(request.unix_ms(), 1));
   state.mutable_lineage()->set_restored_version(version);
   state.mutable_plan()->set_restored_version(version);
@@ -134,23 +166,26 @@ absl::StatusOr<wire::State> Refill::Restore(Time now, const wire::AdminRequest::
   return state;
 }
 
+SnapshotPtr Refill::OtherHistory() const {
+  if (!Forked())
+    return routers_copy_ && SurelyLacks(mesh_.snapshot()->state(), TipOf(routers_copy_->state()))
+               ? routers_copy_
+               : nullptr;
+  const std::vector<SnapshotPtr> copies = Copies();
+  return *std::ranges::find_if(copies,
+                               [&](const SnapshotPtr& copy) { return !Supersedes(*copies[0], *copy); });
+}
+
 std::string Refill::Awaited() const {
   if (store_.BareRestore())
     return "it has been restored, and half of the coordinators must hear each other to take that up";
-  if (!mesh_.snapshot() || (!store_.Behind() && !Forked())) return "";
-  const std::vector<SnapshotPtr> copies = Copies();
-  if (!Forked()) {
-    return absl::StrCat(
-        "it is refilled once the coordinators that may hold a later change are heard. If they are gone for "
-        "good, run `tariff policy restore ",
-        Number(mesh_.version()), "`");
-  }
-  const auto other =
-      std::ranges::find_if(copies, [&](const SnapshotPtr& copy) { return !Supersedes(*copies[0], *copy); });
+  if (const SnapshotPtr other = OtherHistory())
+    return Choice(config_.name, mesh_.snapshot()->state(), other->state());
+  if (!mesh_.snapshot() || !store_.Behind()) return "";
   return absl::StrCat(
-      "it has since taken other changes. ", config_.name, " has ", Describe(*copies[0]),
-      ", and the other history has ", Describe(**other), ". Keep one with `tariff policy restore VERSION`",
-      (*other)->version() == copies[0]->version() ? ", giving --coordinators only one that has it" : "");
+      "it is refilled once the coordinators that may hold a later change are heard. If they are gone for "
+      "good, run ",
+      CommandToKeep(mesh_.snapshot()->state()));
 }
 
 std::optional<wire::State> Refill::First() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,14 +30,18 @@ class Refill {
   bool Forked() const {
     return mesh_.snapshot() && (store_.Behind() || store_.rival()) && !store_.BareRestore() && !Fullest();
   }
-  // What must happen before anything is stored again, in words for an operator. Empty if nothing must.
+  // A copy, be it only the routers', between which and its own version an operator must choose. Or null.
+  SnapshotPtr OtherHistory() const;
+  // What must happen before the store is whole again, in words for an operator. Empty if nothing must.
   std::string Awaited() const;
   // A version that only routers had. Their keys must not choose between two histories, but an operator may.
   void KeepRoutersCopy(SnapshotPtr copy) { routers_copy_ = std::move(copy); }
-  // An ordinary change to the policy of one of its copies, under a number above all. `lost` says that routers
-  // hold a version of the wanted number which the store lacks.
+  // By router, the lost version that it says it holds.
+  using Claims = std::map<std::string, wire::LineageTip>;
+  // An ordinary change to the policy of one of its copies, under a number above all. It fails if the request
+  // could mean either of two histories.
   absl::StatusOr<wire::State> Restore(Time now, const wire::AdminRequest::Restore& request,
-                                      const std::string& author, bool lost) const;
+                                      const std::string& author, const Claims& claims) const;
   // Says why an empty store gets no first policy, if that is for want of a colleague.
   absl::Status CheckCanStart() const;
 
@@ -50,6 +55,8 @@ class Refill {
   std::vector<SnapshotPtr> Copies() const;
   // The one that supersedes the others, or null.
   SnapshotPtr Fullest() const;
+  absl::StatusOr<const wire::State*> Find(const wire::AdminRequest::Restore& request,
+                                          const Claims& claims) const;
   bool HasSeenTheNewest(Time now) const;
   wire::State Refilled(const Snapshot& kept) const;
   std::optional<wire::State> First() const;

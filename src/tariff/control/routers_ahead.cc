@@ -44,6 +44,14 @@ bool RoutersAhead::Check(Time now, const std::string& name, const std::string& r
   return true;
 }
 
+std::map<std::string, wire::LineageTip> RoutersAhead::Tips() const {
+  std::map<std::string, wire::LineageTip> tips;
+  for (const auto& [name, router] : routers_) {
+    if (Stands(router)) tips[name] = router.tip;
+  }
+  return tips;
+}
+
 void RoutersAhead::Fill(FleetView& view) const {
   for (const auto& [name, router] : routers_) {
     if (Stands(router)) view.ahead.push_back({name, router.region, router.version});

@@ -23,6 +23,8 @@ class RoutersAhead {
   // Whether a read has shown that its version is lost.
   bool IsAhead(const std::string& name, Version version) const;
   void Fill(FleetView& view) const;
+  // By router, the lost version that it holds.
+  std::map<std::string, wire::LineageTip> Tips() const;
 
  private:
   struct Router {

@@ -13,10 +13,14 @@ namespace {
 constexpr float kTakeOver = 1.2F;
 // A cell is within easy reach if the way there and back leaves time for this many baselines.
 constexpr float kAmpleBaselines = 3;
+// With time for fewer, the hop to the host and any jitter take what a baseline could spare.
+constexpr float kScantBaselines = 2;
 // With time for fewer, most would be late.
 constexpr float kFewestBaselines = 1.5F;
 // A matcher that its cell leaves idle gets a first attempt only if no other has the pool.
 constexpr float kIdleShare = 1e-9F;
+// So chance adds at most a patience to a small matcher's score.
+constexpr float kMostSmallness = 6;
 constexpr Duration kStrainedFor = FromMillis(3000);
 
 }  // namespace
@@ -272,6 +276,7 @@ RegionSet CellMap::Weigh(bool desperate) {
 void CellMap::Weigh(Region& region) {
   region.round_trip = Duration::max();
   region.best = nullptr;
+  region.largest = 0;
   float priced = 0;
   float income = 0;
   for (const Cell& cell : region.cells) {
@@ -279,6 +284,7 @@ void CellMap::Weigh(Region& region) {
     region.round_trip = std::min(region.round_trip, cell.active->round_trip());
     if (region.best == nullptr || Score(*cell.active) < Score(*region.best)) region.best = cell.active;
     const wire::CellLoad& load = cell.active->beat.cell();
+    region.largest = std::max(region.largest, std::min(load.capacity(), 1e12F));
     if (load.crowded()) strained_until_[cell.active->region] = now_ + kStrainedFor;
     if (load.price() > 0) priced += cell.part * load.capacity();
     if (load.price() > 0) income += cell.part * load.capacity() * load.price();
@@ -339,11 +345,14 @@ Peer* CellMap::Pick(int region, const Timing& time, float rank, const WarmProduc
 Peer* CellMap::Best(const Timing& time, Filter allowed) {
   const auto eligible = [&](const Peer& matcher) { return LoadAt(matcher, time).held && allowed(matcher); };
   Peer* best = nullptr;
-  std::tuple<bool, bool, Duration> best_rank;
+  std::tuple<bool, bool, bool, Duration> best_rank;
   const auto consider = [&](Peer& matcher, Duration extra) {
     if (matcher.round_trip() >= time.left) return;
     const Duration wait = LoadAt(matcher, time).wait;
-    const std::tuple rank(!Roomy(matcher, time), matcher.round_trip() + wait >= time.left,
+    // Lag comes and goes, but a trip that leaves a baseline too little time fails every request.
+    const float spare_ms = Millis(time.left - matcher.round_trip() - wait);
+    const std::tuple rank(!Roomy(matcher, time), spare_ms <= 0,
+                          spare_ms < kScantBaselines * matcher.beat.cell().baseline_ms(),
                           matcher.Score(now_, time.rhythm) + wait + extra);
     if (best != nullptr && rank >= best_rank) return;
     best = &matcher;
@@ -351,8 +360,10 @@ Peer* CellMap::Best(const Timing& time, Filter allowed) {
   };
   AnyCell(time, [&](const Cell& cell) {
     if (cell.active == nullptr) return false;
-    // Chance spreads the work of a peer that has failed over those that are as good.
-    Duration extra = FromMillis(Millis(time.rhythm.pulse) * random_.Uniform() / 2);
+    // Chance spreads the work of a peer that has failed over those that are as good. One that has only a few
+    // strays from another's shard lags least, and would be swamped.
+    const float smallness = std::min(regions_[cell.active->region].largest / cell.capacity(), kMostSmallness);
+    Duration extra = FromMillis(Millis(time.rhythm.pulse) * random_.Uniform() * smallness / 2);
     Peer* matcher = cell.active;
     Peer* partner = cell.matchers[matcher == cell.matchers[0] ? 1 : 0];
     if (!eligible(*matcher)) {

@@ -140,6 +140,8 @@ class CellMap {
     // Null if it does not serve.
     const Peer* best = nullptr;
     Duration round_trip{};
+    // The highest capacity of a cell that serves.
+    float largest = 0;
     bool few_unsteady = false;
   };
 

@@ -77,9 +77,12 @@ void Pressure::Add(Time now, Duration transit, Duration deadline) {
   sum_ += std::min(Millis(transit) / Millis(deadline), 1.F);
   count_ += 1;
   if (now - updated_at_ < std::max(deadline / kIntervalsADeadline, kLeastInterval)) return;
-  const Duration elapsed = std::min({now - std::exchange(updated_at_, now), deadline / 2, kMemory});
+  const Duration gap = now - std::exchange(updated_at_, now);
   const float target = Target(now, std::exchange(sum_, 0.F) / std::exchange(count_, 0.F), deadline);
-  recent_ = Remember(now, target, elapsed);
+  // Callers keep away from a gateway that refuses, so its few calm samples must count for all the time
+  // between.
+  const bool over = recent_ > 1 && target < 1;
+  recent_ = Remember(now, target, std::min(over ? gap : std::min(gap, deadline / 2), kMemory));
   level_ = std::max(target, recent_);
 }
 

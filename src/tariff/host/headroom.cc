@@ -11,8 +11,10 @@ constexpr double kSlowdown = 13;
 // Shares of the allowance: the room that the hard limit leaves anyway, and the most that is kept.
 constexpr double kSlack = 0.05;
 constexpr double kMostRoom = 0.25;
-// However little the ranker charges for a call, the host does work for it.
-constexpr Duration kLeastFixed{300};
+// Room is kept as if a call cost at least the first. Calls that cost less are shorter in proportion, so they
+// waste no more, and the same room covers a greater slowdown. The host itself works for up to the second.
+constexpr Duration kCheapCall{300};
+constexpr Duration kLeastFixed = kCheapCall / 2;
 constexpr double kLeastFixedParts = 4;
 // A call has run over if it took this many times its estimate, and a little.
 constexpr double kOverrun = 1.5;
@@ -28,11 +30,12 @@ void Headroom::Plan(double allowance, int lanes, int busiest, Duration fixed) {
   const double slowdown = 1 + (kSlowdown - 1) * exposed;
   // For each second of a call, as a share of the allowance. While it runs, older spend leaves the window.
   const double needs = std::max(slowdown * (1 - allowance) / std::max(allowance, 1e-9), kSlack);
-  const double call = Seconds(std::max(fixed, kLeastFixed));
+  const double call = Seconds(std::max(fixed, kCheapCall));
+  const double shorter = Seconds(std::max(fixed, kLeastFixed)) / call;
   const double longest = std::max({std::sqrt(call / needs), kSlack / needs, kLeastFixedParts * call});
   const double room = std::min(needs * longest, kMostRoom);
-  longest_call_ = FromSeconds(longest);
-  feared_ = std::max(1.0, slowdown * room / (needs * longest));
+  longest_call_ = FromSeconds(longest * shorter);
+  feared_ = std::max(1.0, slowdown * room / (needs * longest * shorter));
   paced_ = std::min(1.0, 1 + kSlack - room);
   most_room_ = FromSeconds(Seconds(kWindow) * allowance / 2);
 }

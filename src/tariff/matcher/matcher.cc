@@ -99,7 +99,8 @@ class Matcher final : public MatcherRole {
     return slice_ && !HasNoPlaceFor(peer.hello) && !DivergesFrom(*snapshot(), peer.tip()) ? slice_ : nullptr;
   }
   bool CanWait(const Peer& peer) const override {
-    if (peer.Is(wire::Hello::HOST)) return peer.offered >= matters_;
+    if (peer.Is(wire::Hello::HOST))
+      return !peer.namesake && peer.offered >= std::max(matters_, peer.inherited);
     return peer.Is(wire::Hello::GATEWAY) && wide() && peer.beat.reaches_control();
   }
   Duration WishedPeriod(Time /*now*/, const Peer& peer) const override {

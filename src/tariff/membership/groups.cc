@@ -5,17 +5,34 @@
 #include "tariff/policy/budgets.h"
 
 namespace tariff::membership {
+namespace {
+
+// A second, by the policy's figures.
+double BaselinesOfAHost(const Catalog& catalog, const wire::Policy::HardwareClass& hardware) {
+  double micros = 0;
+  for (const Stage& stage : catalog.depths()[kBaseline].stages) {
+    const Scorer& scorer = catalog.scorers()[stage.scorer];
+    const auto speed = hardware.speed().find(scorer.name);
+    micros += stage.items / (speed != hardware.speed().end() ? speed->second : 1) * scorer.item_cost_us;
+  }
+  return hardware.lanes() * 1e6 / std::max(micros, 1.0);
+}
+
+}  // namespace
 
 std::vector<Group> GroupsOf(const Snapshot& snapshot, int region) {
   const wire::Policy& policy = snapshot.policy();
+  const auto& products = snapshot.pipelines().all();
   Group group{policy.regions(region).name()};
   for (int hardware = 0; hardware < policy.classes_size(); ++hardware) {
     const uint32_t hosts = ExpectedHosts(policy, region, hardware);
     if (hosts > 0) group.scarcest = group.hosts == 0 ? hosts : std::min(group.scarcest, hosts);
     group.hosts += hosts;
+    if (products.size() == 1)
+      group.baselines += hosts * BaselinesOfAHost(products.front()->catalog(), policy.classes(hardware));
   }
   // Or two rare hosts would make a whole region one shard.
-  if (snapshot.pipelines().all().size() > 1) group.scarcest = group.hosts;
+  if (products.size() > 1) group.scarcest = group.hosts;
   return {group};
 }
 

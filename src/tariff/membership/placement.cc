@@ -22,7 +22,11 @@ uint64_t Hash(std::initializer_list<std::string_view> parts) {
 }
 
 uint32_t ShardCount(const Group& group) {
-  return std::max(1U, std::min(group.scarcest / kScarcestInAShard, group.hosts / kHostsInAShard));
+  const auto by_speed =
+      static_cast<uint32_t>(std::min(group.baselines / kBaselinesInAShard, kMostSmallShards));
+  // With no other class to meet, a host needs only a neighbour to take its requests.
+  const uint32_t most = group.scarcest / (group.scarcest == group.hosts ? 2 : kScarcestInAShard);
+  return std::max(1U, std::min(most, std::max(group.hosts / kHostsInAShard, by_speed)));
 }
 
 uint32_t ShardsOfPool(uint32_t hosts, uint32_t shards) {
@@ -49,12 +53,15 @@ Placement::Placement(std::span<const std::string> matchers, std::span<const Grou
   const double bound = kLoadBound * hosts / static_cast<double>(matchers_.size());
   std::vector<double> loads(matchers_.size());
   for (const auto& [size, key] : shards) {
-    const std::vector<size_t> order = Order(key);
-    // Of those that it would overfill, the emptiest will do.
-    const auto load_with = [&loads, bound, added = size](size_t matcher) {
-      return std::max(bound, loads[matcher] + added);
-    };
-    const size_t home = std::ranges::min(order, {}, load_with);
+    // The first in its order that has room. Of those that it would overfill, the emptiest will do.
+    size_t home = 0;
+    std::pair<double, uint64_t> best;
+    for (size_t matcher = 0; matcher < matchers_.size(); ++matcher) {
+      const std::pair rank(std::max(bound, loads[matcher] + size), ~Score(key, matchers_[matcher]));
+      if (matcher > 0 && rank >= best) continue;
+      best = rank;
+      home = matcher;
+    }
     loads[home] += size;
     homes_[key] = {home, size};
   }

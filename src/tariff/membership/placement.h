@@ -17,6 +17,8 @@ struct Group {
   // As the policy expects them in the region: all of its hosts, and those of its scarcest class.
   uint32_t hosts = 0;
   uint32_t scarcest = 0;
+  // How many baselines a second they could run. 0 if unknown.
+  double baselines = 0;
 
   bool operator==(const Group&) const = default;
 };
@@ -34,6 +36,11 @@ struct Pool {
 inline constexpr uint32_t kScarcestInAShard = 8;
 // And this many hosts in all, since a matcher with few hosts must often queue.
 inline constexpr uint32_t kHostsInAShard = 16;
+// Fewer, if they could run more baselines a second than this. A matcher has one thread, which is a third busy
+// when baselines take a fifth of such hosts' time.
+inline constexpr double kBaselinesInAShard = 250'000;
+// A cheap baseline says little of the load, so that makes no more shards than this.
+inline constexpr double kMostSmallShards = 32;
 // A shard passes over a matcher that it would take beyond this multiple of the mean load.
 inline constexpr double kLoadBound = 1.2;
 

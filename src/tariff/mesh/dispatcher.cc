@@ -11,9 +11,6 @@ namespace {
 using State = Attempt::State;
 using Need = RetryBudget::Need;
 
-constexpr int kMostDoublings = 6;
-// Failures with this many answers between them are not in a row.
-constexpr uint64_t kAnswersThatClear = 100;
 // No rhythm is faster than this deadline's.
 constexpr Duration kShortestDeadline = FromMillis(60);
 // About a millisecond of a host's own thread. Lanes do not show that cost, and a fast host has little to
@@ -57,39 +54,6 @@ bool Dispatcher::IsShort(const OpenRequest& request) const {
 RetryBudget& Dispatcher::BudgetOf(const OpenRequest& request) {
   const size_t doublings = std::bit_width(static_cast<uint64_t>(Millis(DeadlineOf(request))));
   return budgets_[IsShort(request) ? std::clamp<size_t>(doublings, 1, budgets_.size() - 1) : 0];
-}
-
-void Dispatcher::Add(Upstream& peer) {
-  peers_.push_back(&peer);
-  by_link_[peer.link] = &peer;
-}
-
-Upstream* Dispatcher::Find(LinkId link) const {
-  const auto found = by_link_.find(link);
-  return found == by_link_.end() ? nullptr : found->second;
-}
-
-void Dispatcher::Remove(Time now, Upstream& peer) {
-  if (by_link_.erase(peer.link) == 0) return;
-  std::erase(peers_, &peer);
-  asked_at_.erase(peer.link);
-  copies_.erase(peer.link);
-  survey_at_ = now;
-  blame_.OnLoss(now, peer);
-  const std::vector<uint64_t> ids = requests_.On(peer.link);
-  if (!ids.empty()) {
-    trouble_at_ = now;
-    Probe(now, peer.zone, deadline_);
-  }
-  for (const uint64_t id : ids) {
-    OpenRequest* request = requests_.Find(id);
-    if (request == nullptr) continue;
-    Attempt& attempt = *request->On(peer.link);
-    attempt.timed_out = peer.silent();
-    if (blame_.MayHaveFelled(now, attempt, peer)) OnLost(now, *request, attempt);
-    OnRefusal(now, peer, id, v1::Refusal::REASON_UNSPECIFIED, Refused::kFinally, attempt.casualties);
-  }
-  blame_.OnGone(peer.link);
 }
 
 bool Dispatcher::SpendGrace(OpenRequest& request) {
@@ -136,112 +100,6 @@ void Dispatcher::Warn(Time now, OpenRequest& request) {
   if (!request.warned) request.warned_at = now;
   const bool news = std::exchange(request.told_casualties, request.own_casualties) != request.own_casualties;
   if (!std::exchange(request.warned, true) || news) hop_.Warn(now, request);
-}
-
-void Dispatcher::OnHeard(Time now, Upstream& peer, uint64_t read, Duration transit) {
-  peer.heard_at = now;
-  peer.read = read;
-  if (!peer.clock.backlog()) {
-    peer.link_lag.Add(now, peer.clock.waited());
-    peer.lateness.Add(peer.clock.waited());
-    lag_.Add(now, std::min(peer.clock.waited() + transit, deadline_));
-  }
-  if (peer.timed != 0 && read >= peer.timed) {
-    usual_silence_.Add(now - peer.timed_at - peer.round_trip() -
-                       Upstream::kWorstOverMean * DelayOfLoss(peer.loss));
-    peer.timed = 0;
-  }
-
-  const bool doubted = std::exchange(peer.probed_at, kNever) != kNever;
-  const bool back = peer.silent() && read >= peer.sent;
-  if (back) std::tie(peer.silent_since, survey_at_) = std::pair(kNever, now);
-  if (back || doubted) hop_.OnHealth(now, peer);
-}
-
-void Dispatcher::OnFailure(Time now, Upstream& peer) {
-  const auto healthy = std::ranges::count_if(peers_, [&](const Upstream* one) { return !one->Ejected(now); });
-  if (peer.Ejected(now) || 2 * healthy <= std::ssize(peers_) + 1) return;
-  const uint64_t answered = peer.answers - std::exchange(peer.answers_when_ejected, peer.answers);
-  if (now > peer.ejected_until + kWindow || answered >= kAnswersThatClear) peer.failures = 0;
-  peer.ejected_until = now + std::min(rhythm_.patience * (1 << peer.failures), kWindow);
-  peer.failures = std::min(peer.failures + 1, kMostDoublings);
-  review_at_ = std::min(review_at_, peer.ejected_until);
-  hop_.OnHealth(now, peer);
-}
-
-void Dispatcher::Readmit(Time now) {
-  for (Upstream* peer : peers_) {
-    if (now >= peer->ejected_until || now < peer->suspect_until) continue;
-    peer->ejected_until = now;
-    hop_.OnHealth(now, *peer);
-  }
-}
-
-void Dispatcher::Probe(Time now, int zone, Duration deadline) {
-  const Time quiet_since = now - 2 * Rhythm::For(deadline).pulse;
-  // Each is spared for the policy's deadline, of which a short request respects only its own part.
-  const Time respected_until = now + (deadline_ - deadline);
-  for (Upstream* peer : peers_) {
-    if (peer->zone != zone || peer->silent() || peer->probed_at != kNever || peer->heard_at >= quiet_since ||
-        respected_until < peer->spared_until)
-      continue;
-    peer->spared_until = now + deadline_;
-    peer->probed_at = survey_at_ = now;
-    review_at_ = std::min(review_at_, now + peer->round_trip() + Timeout(rhythm_));
-    hop_.Probe(now, *peer);
-    hop_.OnHealth(now, *peer);
-  }
-}
-
-void Dispatcher::Eject(Time now, Upstream& peer, const Rhythm& by) {
-  if (peer.silent()) return;
-  blame_.OnSilence(peer, by);
-  hasty_until_ = now + rhythm_.patience - by.patience;
-  peer.silent_since = peer.timed_out_at = survey_at_ = trouble_at_ = now;
-  // Its answer shows at once that it is back.
-  if (peer.probed_at == kNever) hop_.Probe(now, peer);
-  hop_.OnHealth(now, peer);
-  for (const uint64_t id : requests_.On(peer.link)) {
-    OpenRequest& request = *requests_.Find(id);
-    const Attempt& attempt = *request.On(peer.link);
-    if (!request.answered() && attempt.state == State::kAwaited) Arm(request, attempt, peer);
-  }
-}
-
-void Dispatcher::Review(Time now) {
-  const Time due = std::exchange(review_at_, kNever);
-  for (Upstream* peer : peers_) {
-    if (peer->ejected_until > now) review_at_ = std::min(review_at_, peer->ejected_until);
-    if (peer->ejected_until >= due && peer->ejected_until <= now) hop_.OnHealth(now, *peer);
-    if (peer->probed_at == kNever || peer->silent()) continue;
-    const Time at =
-        QuietAt({.number = UINT64_MAX, .at = peer->probed_at}, *peer, Timeout(rhythm_), rhythm_.pulse);
-    if (now >= at) Eject(now, *peer);
-    if (now < at) review_at_ = std::min(review_at_, at);
-  }
-}
-
-void Dispatcher::Survey(Time now) {
-  survey_at_ = now + rhythm_.patience;
-  // The nearest peer, and the nearest outside its region. Those that serve come first.
-  const auto nearest = [&](const Upstream* besides) {
-    const Upstream* best = nullptr;
-    for (const Upstream* peer : peers_) {
-      const bool live = (peer->serving || peer->gathering) && !peer->Ejected(now) &&
-                        peer->probed_at == kNever && peer->clock.round_trip().known();
-      if (live && (besides == nullptr || peer->region != besides->region) &&
-          (best == nullptr ||
-           std::pair(!peer->serving, peer->way()) < std::pair(!best->serving, best->way())))
-        best = peer;
-    }
-    return best;
-  };
-  const Upstream* first = nearest(nullptr);
-  const Upstream* second = nearest(first);
-  for (Upstream* peer : peers_) {
-    const Upstream* other = first != nullptr && peer->region == first->region ? second : first;
-    peer->elsewhere = other != nullptr ? other->way() : Duration::max();
-  }
 }
 
 Duration Dispatcher::Timeout(const Rhythm& rhythm) const {
@@ -423,6 +281,17 @@ bool Dispatcher::SendOn(Time now, OpenRequest& request, const Upstream* troubled
   return true;
 }
 
+// A region's routers may all have stopped, and each that is tried takes an attempt and over a pulse to tell.
+bool Dispatcher::MustLeave(Time now, const OpenRequest& request, const Upstream& quiet) const {
+  if (kind_ != Peers::kRouters || quiet.elsewhere == Duration::max()) return false;
+  const bool second = std::ranges::any_of(request.attempts, [&](const Attempt& attempt) {
+    const Upstream* earlier = attempt.state == State::kReplaced ? Find(attempt.link) : nullptr;
+    return earlier != nullptr && earlier->region == quiet.region &&
+           earlier->heard_at < request.attempts.back().at;
+  });
+  return second || LastUseful(request) - now - quiet.elsewhere < RhythmOf(request).patience;
+}
+
 // Peers fail together. If the next has too, the sender will by then be short of time for another way.
 bool Dispatcher::LeavesLittleTime(Time now, OpenRequest& request) const {
   const Upstream& next = *Find(Awaited(request)->link);
@@ -503,7 +372,8 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
       (IsDown(now, peer, rhythm_) && BudgetOf(request).Affords(Need::kPeerIsDown)) ||
       BudgetOf(request).Affords(!quiet ? Need::kGuess : (urgent ? Need::kLastChance : Need::kPeerIsSilent));
   CountCasualties(request);
-  const bool sent = affords && !held && Send(now, request);
+  const bool sent =
+      affords && !held && SendOn(now, request, quiet && MustLeave(now, request, peer) ? &peer : nullptr);
   if (sent && !IsLossy(request, peer)) BudgetOf(request).Spend();
   const bool has_way = sent || held;
   if (!has_way) requests_.SetResend(request, now + rhythm.pulse);

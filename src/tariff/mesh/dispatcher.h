@@ -170,8 +170,11 @@ class Dispatcher {
   void SendTwice(Time now, OpenRequest& request, const Upstream& first);
   // False if there is no way.
   bool Send(Time now, OpenRequest& request);
-  // The same, but it may leave the region of a `troubled` matcher, which has warned of silent hosts.
+  // The same, but it may leave the region of a `troubled` router, which is quiet or has warned of silent
+  // hosts.
   bool SendOn(Time now, OpenRequest& request, const Upstream* troubled);
+  // Whether a hedge is the request's last good chance to leave the region of a router that is overdue.
+  bool MustLeave(Time now, const OpenRequest& request, const Upstream& quiet) const;
   // For a request that has just been sent again.
   bool LeavesLittleTime(Time now, OpenRequest& request) const;
   // For a request that awaits no attempt.

@@ -5,32 +5,17 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/mesh/host_credential.h"
 #include "tariff/policy/digest.h"
-#include "tariff/policy/fleet_size.h"
-#include "tariff/policy/lineage.h"
 
 namespace tariff {
 namespace {
 
 using std::chrono_literals::operator""ms;
 
-// Requests notice silence far sooner. Beats are for idle links, and hosts are many, so theirs are rare.
-constexpr Duration kHostBeatPeriod = 500ms;
 // A peer without a place is parked before it begins to back off, and remembered for longer than it ever does.
 constexpr Duration kParkedAfter = 2000ms;
 // Its address may have been meant for another node, so it dials again as often as one that backs off.
 constexpr Duration kLongestParked = 5000ms;
 constexpr Duration kPlacelessMemory = 10'000ms;
-// Another coordinator's signature comes with its own copy of the version, or with its next beat.
-constexpr Duration kLongestDoubt = 500ms;
-constexpr size_t kMostBytesInDoubt = 16 << 20;
-// Each takes a write, so this is about 3 ms, the shortest pulse, and a fifth of the thread's time.
-constexpr int kBeatsAtOnce = 128;
-constexpr Duration kBeatsApart = 16ms;
-constexpr Duration kLongestPeriod = 60'000ms;
-// Regions get a version from their own coordinators within a round trip of each other, and this much more.
-constexpr Duration kOwnWay = 150ms;
-// Further signatures are for a version that must outlive its signer. Most plans are replaced before this.
-constexpr Duration kLastingVersion = 1000ms;
 
 bool MayActAs(Credential::Kind credential, wire::Hello::Kind kind) {
   switch (kind) {
@@ -45,16 +30,6 @@ bool MayActAs(Credential::Kind credential, wire::Hello::Kind kind) {
     default:
       return false;
   }
-}
-
-bool IsControl(wire::Hello::Kind kind) {
-  return kind == wire::Hello::COORDINATOR || kind == wire::Hello::RELAY;
-}
-
-// Hosts do not speak for the store, and routers' word must not reach it through a coordinator.
-bool PassesVersions(wire::Hello::Kind from, wire::Hello::Kind to) {
-  if (to == wire::Hello::HOST) return from == wire::Hello::MATCHER;
-  return IsControl(to) ? from == wire::Hello::COORDINATOR : from != wire::Hello::HOST;
 }
 
 // Matchers keep hosts' names, and the control plane keeps routers'.
@@ -185,7 +160,8 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
     peer.beat = message.beat();
     OnBeat(now, peer);
   }
-  if (peer.namesake ? !message.has_read_request() : IsInAnothersName(now, peer, message)) return;
+  const bool unheard = peer.namesake || peer.version < peer.inherited;
+  if (unheard ? !message.has_read_request() : IsInAnothersName(now, peer, message)) return;
   OnPeerMessage(now, peer, std::move(message));
 }
 
@@ -195,31 +171,6 @@ bool MeshRole::IsInAnothersName(Time now, const Peer& peer, const wire::Message&
   if (subject == nullptr || peer.IsControl()) return false;
   if (!IsControl(self_.kind())) return *subject != peer.hello.name() || *subject == self_.name();
   return *subject != peer.hello.name() && names_.SpeaksForItself(now, *subject);
-}
-
-void MeshRole::OnBeat(Time now, Peer& peer) {
-  NoteTip(peer.beat);
-  peer.serving = peer.beat.serving();
-  if (!peer.beat.scorers().empty()) *peer.hello.mutable_scorers() = peer.beat.scorers();
-  peer.gathering = peer.beat.cell().gathering() && peer.beat.cell().capacity() > 0;
-  peer.version = Version{peer.beat.version()};
-  peer.offered = std::max(peer.offered, peer.version);
-  peer.clock.Observe(now, peer.beat.sent_us());
-  if (peer.beat.has_echo_us()) peer.clock.OnEcho(now, peer.beat.echo_us());
-  if (const Duration wish = std::chrono::milliseconds(peer.beat.period_ms()); wish > Duration::zero())
-    peer.beat_period = std::clamp(wish, peer.wished_period, kLongestPeriod);
-  if (wide_ && !peer.Is(wire::Hello::HOST)) OfferLater(now, peer);
-  // A host is awake now anyway, and its matcher reads all its hosts' answers in a few turns.
-  const bool due =
-      self_.kind() == wire::Hello::HOST && !peer.pulser.owes() && now - peer.beat_at > kHostBeatPeriod / 2;
-  const bool sends_work =
-      self_.kind() == wire::Hello::GATEWAY ? peer.Is(wire::Hello::MATCHER) : peer.Is(wire::Hello::HOST);
-  const bool asks = sends_work && peer.beat.has_echo_us() && peer.clock.standing().in_doubt();
-  if (peer.beat.urgent() || due || asks) SendBeat(now, peer, asks);
-  if (PassesVersions(peer.hello.kind(), self_.kind()) && signatures_.OnBeat(peer.beat)) {
-    for (Peer* other : peers_) SendSignatures(now, *other);
-  }
-  SendSignatures(now, peer);
 }
 
 void MeshRole::OnHello(Time now, Link& link, wire::Hello&& hello) {
@@ -263,140 +214,19 @@ bool MeshRole::KeepsComing(Time now, const std::string& name) {
   return now - first >= kParkedAfter;
 }
 
-void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
-  NoticeStop(now);
-  Peer* peer = FindPeer(link);
-  if (peer != nullptr && peer->recalled_at != kNever) {
-    if (snapshot->state().slice() || (snapshot_ && snapshot->state().fleet() != self_.fleet()) ||
-        !signatures_.Verify(*snapshot, snapshot->signature()).ok())
-      return Refuse(now, link, "no coordinator of this fleet vouches for the version that it handed back");
-    return OnHandedBack(now, snapshot->With({}));
-  }
-  // Only a host can live on a slice.
-  if (peer == nullptr || !PassesVersions(peer->hello.kind(), self_.kind()) ||
-      snapshot->state().slice() != (self_.kind() == wire::Hello::HOST)) {
-    return Drop(now, link);
-  }
-  if (RefuseStranger(now, link, snapshot->state().fleet())) return;
-  // Its sender no longer has signatures of the earlier one.
-  if (const auto doubt = doubts_.find(link); doubt != doubts_.end())
-    return Refuse(now, link, std::string(signatures_.Check(*doubt->second.offer).message()));
-  peer->heard_at = now;
-  if (const absl::Status vouched = signatures_.Check(*snapshot); !vouched.ok()) {
-    // What follows on the link counts on this version, so the link cannot go on without it.
-    if (!signatures_.MayWait(*snapshot)) return Refuse(now, link, std::string(vouched.message()));
-    doubts_[link] = {std::move(snapshot), now};
-    return SendBeat(now, *peer);
-  }
-  TakeState(now, *peer, std::move(snapshot));
-  SettleDoubts(now);
-}
-
-void MeshRole::Recall(Time now, Peer& router) {
-  router.recalled_at = now;
-  wire::Message message;
-  message.mutable_read_request();
-  Send(router, std::move(message));
-}
-
-void MeshRole::WaitBehind(Time now, LinkId link, wire::Message&& message) {
-  Doubt& doubt = doubts_[link];
-  if (message.beat().has_signature()) doubt.offer = doubt.offer->With(message.beat().signature());
-  const bool signature = message.beat().has_signature();
-  doubt.bytes += message.SpaceUsedLong();
-  doubt.behind.push_back(std::move(message));
-  if (doubt.bytes > kMostBytesInDoubt) return Drop(now, link);
-  if (signature) SettleDoubts(now);
-}
-
-void MeshRole::SettleDoubts(Time now) {
-  const auto passes = [&](const Doubt& doubt) { return signatures_.Check(*doubt.offer).ok(); };
-  // A sender that hears of a later version here signs only that one, so its offer is dropped unused.
-  const auto ends = [&](const auto& doubt) {
-    return doubt.second.offer->version() < version() || passes(doubt.second);
-  };
-  for (auto found = std::ranges::find_if(doubts_, ends); found != doubts_.end();
-       found = std::ranges::find_if(doubts_, ends)) {
-    const auto settled = doubts_.extract(found);
-    if (passes(settled.mapped())) TakeState(now, *FindPeer(settled.key()), std::move(settled.mapped().offer));
-    for (wire::Message& message : settled.mapped().behind) OnMessage(now, settled.key(), std::move(message));
-  }
-}
-
-void MeshRole::NoteTip(const wire::Beat& beat) {
-  const uint64_t described = beat.tip().version();
-  if (self_.kind() == wire::Hello::HOST && described > tip().version() && Version{described} <= version())
-    *self_.mutable_tip() = beat.tip();
-}
-
-void MeshRole::FillTip(const Peer& peer, wire::Beat& beat) const {
-  const auto is_news = [&] {
-    return tip().change() != peer.tip().change() && !DivergesFrom(*snapshot_, peer.tip());
-  };
-  if (snapshot_ && (self_.kind() == wire::Hello::HOST || (peer.Is(wire::Hello::HOST) && is_news())))
-    *beat.mutable_tip() = tip();
-}
-
-void MeshRole::TakeState(Time now, Peer& peer, SnapshotPtr snapshot) {
-  peer.offered = std::max(peer.offered, snapshot->version());
-  peer.hello.set_fleet(snapshot->state().fleet());
-  peer.signatures.Add(snapshot->version(), snapshot->signature());
-  if (snapshot->version() == version() && signatures_.Keep(snapshot->signature())) {
-    for (Peer* other : peers_) SendSignatures(now, *other);
-  }
-  // A store that has lost versions counts on without their changes. Coordinators weigh that themselves, and
-  // matchers do so for their hosts.
-  const bool declined = self_.kind() != wire::Hello::COORDINATOR && self_.kind() != wire::Hello::HOST &&
-                        DivergesFrom(*snapshot, tip());
-  // That peer's work follows it, though another has brought a newer one.
-  if (declined || snapshot->version() < version())
-    layouts_.Remember(snapshot->pipelines(), snapshot_->pipelines());
-  if (!declined) OnPeerState(now, std::move(snapshot));
-}
-
-void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {
-  if (!snapshot || snapshot->version() <= version()) return;
-  if (snapshot_ && snapshot->state().fleet() != self_.fleet()) return;
-  if (!snapshot_) {
-    self_.set_fleet(snapshot->state().fleet());
-    for (size_t place = 0; place < peers_.size();) {
-      if (!RefuseStranger(now, peers_[place]->link, peers_[place]->hello.fleet())) ++place;
+std::vector<LinkId> MeshRole::SweepGreetings(Time now) {
+  absl::erase_if(placeless_, [&](const auto& entry) { return now - entry.second.second > kPlacelessMemory; });
+  std::vector<LinkId> dead;
+  for (const LinkId link : greeting_) {
+    const Link& waiting = *links_[link];
+    if (now - waiting.peer.heard_at > kDeadAfter ||
+        (waiting.parked && now - waiting.parked_at > kLongestParked)) {
+      dead.push_back(link);
+    } else if (waiting.parked || (!waiting.greeted && now - waiting.peer.heard_at > kDeadAfter / 2)) {
+      Send(waiting.peer, {});
     }
   }
-  if (snapshot_) layouts_.Remember(snapshot_->pipelines(), snapshot->pipelines());
-  snapshot_ = std::move(snapshot);
-  if (!snapshot_->state().slice()) *self_.mutable_tip() = TipOf(snapshot_->state());
-  adopted_at_ = now;
-  wide_ = IsWide(snapshot_->policy());
-  signatures_.Adopt(snapshot_);
-  OnVersion(now);
-  OfferVersion();
-  for (const LinkId id : std::vector(greeting_)) {
-    const auto found = links_.find(id);
-    if (found == links_.end()) continue;
-    Link& link = *found->second;
-    if (!link.greeted) {
-      Greet(now, link);
-    } else if (link.parked && !HasNoPlaceFor(link.peer.hello)) {
-      Drop(now, id);
-    }
-  }
-}
-
-void MeshRole::OfferVersion() {
-  for (Peer* peer : peers_) {
-    if (peer->offered >= version()) continue;
-    if (!CanWait(*peer)) Offer(*peer);
-    if (peer->skipped <= peer->offered)
-      std::tie(peer->skipped, peer->skipped_at) = std::pair(version(), adopted_at_);
-  }
-}
-
-void MeshRole::OfferLater(Time now, Peer& peer) {
-  if (peer.offered >= version()) return;
-  if (peer.skipped <= peer.offered)
-    std::tie(peer.skipped, peer.skipped_at) = std::pair(version(), adopted_at_);
-  if (!CanWait(peer) || now >= peer.skipped_at + peer.round_trip() + kOwnWay) Offer(peer);
+  return dead;
 }
 
 void MeshRole::CollectBasics(MetricSink& sink, size_t open_requests) const {
@@ -407,85 +237,6 @@ void MeshRole::CollectBasics(MetricSink& sink, size_t open_requests) const {
   sink.Gauge("tariff_links", "Links to other nodes.", static_cast<double>(peers_.size()));
 }
 
-SnapshotPtr MeshRole::StateFor(const Peer& peer) const {
-  return peer.Is(wire::Hello::HOST) ? nullptr : snapshot_;
-}
-
-void MeshRole::Offer(Peer& peer) {
-  if (peer.offered >= version() || !PassesVersions(self_.kind(), peer.hello.kind())) return;
-  const SnapshotPtr state = StateFor(peer);
-  if (!state || state->version() <= peer.offered) return;
-  const SnapshotPtr sent = peer.Is(wire::Hello::COORDINATOR) ? state : signatures_.Signed(state);
-  network_.SendState(peer.link, sent);
-  peer.offered = sent->version();
-  peer.signatures.Add(sent->version(), sent->signature());
-}
-
-// A coordinator that has restarted may be unable to release a version that routers have had for long.
-SnapshotPtr MeshRole::SharedWith(const Peer& peer) const {
-  if (!PassesVersions(self_.kind(), peer.hello.kind())) return nullptr;
-  SnapshotPtr state = !peer.Is(wire::Hello::HOST) && peer.offered == version() ? snapshot_ : StateFor(peer);
-  return state && state->version() == peer.offered ? state : nullptr;
-}
-
-void MeshRole::SendSignatures(Time now, Peer& peer) {
-  if (!peer.beat.has_signer_issued() || peer.beat.signer_issued() != 0) return;
-  const SnapshotPtr state = SharedWith(peer);
-  if (!state) return;
-  while (std::optional<wire::Signature> another = signatures_.Another(state, peer.signatures))
-    SendBeat(now, peer, /*urgent=*/false, std::move(another));
-}
-
-void MeshRole::SendBeat(Time now, Peer& peer, bool urgent) {
-  const bool lasts = !wide_ || now >= adopted_at_ + kLastingVersion;
-  const SnapshotPtr state = lasts && peer.beat.has_signer_issued() ? SharedWith(peer) : nullptr;
-  SendBeat(now, peer, urgent, state ? signatures_.Another(state, peer.signatures) : std::nullopt);
-}
-
-void MeshRole::SendBeat(Time now, Peer& peer, bool urgent, std::optional<wire::Signature> signature) {
-  wire::Message message;
-  wire::Beat& beat = *message.mutable_beat();
-  beat.set_version(Number(version()));
-  beat.set_sent_us(Stamp(now));
-  if (const std::optional<int64_t> echo = peer.clock.Echo(now)) beat.set_echo_us(*echo);
-  beat.set_received(peer.received);
-  beat.set_serving(Serving());
-  beat.set_urgent(urgent);
-  if (self_.kind() != wire::Hello::HOST && !peer.Is(wire::Hello::HOST)) {
-    if (snapshot_)
-      signatures_.FillBeat(peer.beat, peer.version == version() ? snapshot_ : StateFor(peer), beat);
-    beat.set_period_ms(static_cast<uint32_t>(Millis(peer.wished_period)));
-  }
-  if (signature) *beat.mutable_signature() = *std::move(signature);
-  if (doubts_.contains(peer.link)) beat.set_signer_issued(0);
-  FillTip(peer, beat);
-  FillBeat(now, peer, beat);
-  peer.beat_at = now;
-  peer.beat_waits = false;
-  peer.pulser.Spoke(now);
-  Send(peer, std::move(message));
-}
-
-void MeshRole::SendBeatSoon(Time now, Peer& peer) {
-  if (!std::exchange(peer.beat_waits, true)) waiting_beats_.push_back(peer.link);
-  SendWaitingBeats(now);
-}
-
-void MeshRole::SendWaitingBeats(Time now) {
-  if (now >= next_beats_at_ && !waiting_beats_.empty()) {
-    next_beats_at_ = now + kBeatsApart;
-    // However many links there are, each can have its beat within a period.
-    beats_left_ =
-        std::max(kBeatsAtOnce, static_cast<int>(std::ssize(peers_) * kBeatsApart / kBeatPeriod) + 1);
-  }
-  for (; beats_left_ > 0 && !waiting_beats_.empty(); waiting_beats_.pop_front()) {
-    Peer* peer = FindPeer(waiting_beats_.front());
-    if (peer == nullptr || !peer->beat_waits) continue;
-    --beats_left_;
-    SendBeat(now, *peer);
-  }
-}
-
 void MeshRole::SendReply(Time now, Peer& peer, wire::Message&& message) {
   message.mutable_reply()->set_received(peer.received);
   message.mutable_reply()->set_sent_us(Stamp(now));
@@ -494,20 +245,11 @@ void MeshRole::SendReply(Time now, Peer& peer, wire::Message&& message) {
   if (self_.kind() == wire::Hello::HOST) BeatAlong(now, peer);
 }
 
-void MeshRole::BeatAlong(Time now, Peer& peer) {
-  Offer(peer);
-  if (now - peer.beat_at > kHostBeatPeriod * 2 / 3) SendBeat(now, peer);
-}
-
 void MeshRole::SendCancel(LinkId link, const wire::Work& work) {
   wire::Message message;
   message.mutable_cancel()->set_id(work.id());
   message.mutable_cancel()->set_key(work.key());
   network_.Send(link, std::move(message));
-}
-
-void MeshRole::SendBeats(Time now) {
-  for (Peer* peer : peers_) peer->Is(wire::Hello::GATEWAY) ? SendBeatSoon(now, *peer) : SendBeat(now, *peer);
 }
 
 void MeshRole::KeepLinks(Time now, const std::vector<std::string>& addresses) {
@@ -538,64 +280,6 @@ void MeshRole::OnWake(Time now) {
   SendWaitingBeats(now);
   dialer_.OnWake(now);
   if (now >= NextTick()) OnTick(now);
-}
-
-void MeshRole::Sweep(Time now) {
-  const bool is_host = self_.kind() == wire::Hello::HOST;
-  swept_at_ = now;
-  sweep_at_ = now + (is_host ? kHostBeatPeriod : kBeatPeriod);
-  absl::erase_if(placeless_, [&](const auto& entry) { return now - entry.second.second > kPlacelessMemory; });
-  std::vector<LinkId> dead;
-  for (const LinkId link : greeting_) {
-    const Link& waiting = *links_[link];
-    if (now - waiting.peer.heard_at > kDeadAfter ||
-        (waiting.parked && now - waiting.parked_at > kLongestParked)) {
-      dead.push_back(link);
-    } else if (waiting.parked || (!waiting.greeted && now - waiting.peer.heard_at > kDeadAfter / 2)) {
-      Send(waiting.peer, {});
-    }
-  }
-  int asked = 0;
-  for (Peer* peer : peers_) {
-    if (now - peer->heard_at > DeadAfter(peer->beat_period)) {
-      dead.push_back(peer->link);
-    } else if (peer->beat_period > kBeatPeriod && asked < kBeatsAtOnce && ReliesOn(now, *peer)) {
-      ++asked;
-      SendBeat(now, *peer, /*urgent=*/true);
-    } else {
-      SweepLink(now, *peer);
-    }
-  }
-  for (const LinkId link : dead) Drop(now, link);
-  for (Peer* peer : names_.Probe(now)) SendBeat(now, *peer, /*urgent=*/true);
-  for (const LinkId link : names_.TakeOusted())
-    Refuse(now, link, "an earlier process in its name answers again");
-  SettleDoubts(now);
-  const auto lapsed = [&](const auto& doubt) { return now - doubt.second.since >= kLongestDoubt; };
-  for (auto found = std::ranges::find_if(doubts_, lapsed); found != doubts_.end();
-       found = std::ranges::find_if(doubts_, lapsed))
-    Refuse(now, found->first, std::string(signatures_.Check(*found->second.offer).message()));
-}
-
-void MeshRole::SweepLink(Time now, Peer& peer) {
-  const Duration quiet = now - peer.beat_at;
-  if (self_.kind() == wire::Hello::HOST) {
-    if (quiet > kHostBeatPeriod + kBeatPeriod / 2) SendBeat(now, peer);
-  } else if (peer.Is(wire::Hello::HOST)) {
-    if (quiet <= kHostBeatPeriod - kBeatPeriod / 2) return;
-    Offer(peer);
-    SendBeat(now, peer);
-  } else {
-    const Duration wish =
-        peer.beat.period_ms() > 0 ? std::min(WishedPeriod(now, peer), kLongestPeriod) : kBeatPeriod;
-    // The period falls only with the answer, which shows that the peer has heard.
-    if (wish < std::exchange(peer.wished_period, wish)) return SendBeat(now, peer, /*urgent=*/true);
-    // The next sweep would be too late.
-    if (quiet + kBeatPeriod * 9 / 10 > peer.beat_period || peer.beat_period == kBeatPeriod ||
-        wish > peer.beat_period)
-      SendBeatSoon(now, peer);
-    peer.beat_period = std::max(peer.beat_period, wish);
-  }
 }
 
 }  // namespace tariff

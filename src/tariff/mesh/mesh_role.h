@@ -22,6 +22,10 @@ inline constexpr uint32_t kProtocol = 3;
 // A fleet's identity, as messages show it.
 std::string FleetName(uint64_t fleet);
 
+inline bool IsControl(wire::Hello::Kind kind) {
+  return kind == wire::Hello::COORDINATOR || kind == wire::Hello::RELAY;
+}
+
 // A node at the other end of a link, once it has said hello.
 struct Peer : Upstream {
   Credential credential;
@@ -42,6 +46,8 @@ struct Peer : Upstream {
   // Another process holds its name here. It is sent versions and may read, but the role hears nothing else of
   // it.
   bool namesake = false;
+  // The newest that a host had from which this one took its name. It is not heard until it has that too.
+  Version inherited{};
   // Work read from it, and the first answers that it is owed.
   uint64_t received = 0;
   Pulser pulser;
@@ -54,7 +60,7 @@ struct Peer : Upstream {
   const wire::LineageTip& tip() const { return beat.has_tip() ? beat.tip() : hello.tip(); }
   // Beats and reports each come at least twice a second over a link that reports depend on.
   bool IsFresh(Time now) const { return now - heard_at < FromMillis(600); }
-  bool IsControl() const { return Is(wire::Hello::COORDINATOR) || Is(wire::Hello::RELAY); }
+  bool IsControl() const { return tariff::IsControl(hello.kind()); }
 };
 
 // What every node does with its links: hello, beats, closing silent links, dialling again, and passing
@@ -214,11 +220,15 @@ class MeshRole : public virtual Role {
   void WaitBehind(Time now, LinkId link, wire::Message&& message);
   // Goes on with each link whose offer now passes the check.
   void SettleDoubts(Time now);
+  // Also closes the links whose offer has waited too long.
+  void SweepDoubts(Time now);
   // The version that a signature for this peer would be of, or null.
   SnapshotPtr SharedWith(const Peer& peer) const;
   void SendBeat(Time now, Peer& peer, bool urgent, std::optional<wire::Signature> signature);
   // All that have not crossed the link, if the peer trusts none that has.
   void SendSignatures(Time now, Peer& peer);
+  // After a beat from the peer, which may bring a signature or ask for one.
+  void TradeSignatures(Time now, Peer& peer);
   void OnHello(Time now, Link& link, wire::Hello&& hello);
   void Greet(Time now, Link& link);
   // Once both ends have said hello.
@@ -231,6 +241,8 @@ class MeshRole : public virtual Role {
   // Whether it is a report or a holding in a name that this peer may not use.
   bool IsInAnothersName(Time now, const Peer& peer, const wire::Message& message) const;
   void Sweep(Time now);
+  // Keeps open the links that are not yet up, and returns those that have waited too long.
+  std::vector<LinkId> SweepGreetings(Time now);
   void SweepLink(Time now, Peer& peer);
   void SendWaitingBeats(Time now);
   void OnBeat(Time now, Peer& peer);

@@ -10,6 +10,12 @@ namespace {
 
 constexpr size_t kMostRanks = 16;
 
+// What a host was offered includes what its beats have stated, and those go before its answers.
+void Bequeath(const Peer& holder, Peer& heir) {
+  if (holder.Is(wire::Hello::HOST) && heir.hello.token() != holder.hello.token())
+    heir.inherited = std::max({heir.inherited, holder.inherited, holder.offered});
+}
+
 }  // namespace
 
 void NameClaims::Enter(Peer& peer) {
@@ -27,6 +33,9 @@ void NameClaims::Leave(const Peer& peer) {
   const auto found = claims_.find(peer.hello.name());
   if (found == claims_.end()) return;
   std::erase_if(found->second, [&](const Claim& claim) { return claim.peer == &peer; });
+  for (const Claim& claim : found->second) {
+    if (!peer.namesake) Bequeath(peer, *claim.peer);
+  }
   if (!found->second.empty()) return Settle(found->first);
   ranks_.erase(found->first);
   claims_.erase(found);
@@ -39,7 +48,10 @@ void NameClaims::Settle(const std::string& name) {
   contested_.erase(name);
   for (const Claim& claim : claims) {
     const bool namesake = claim.peer->hello.token() != holder;
-    if (!std::exchange(claim.peer->namesake, namesake) && namesake) ousted_.push_back(claim.peer->link);
+    if (!std::exchange(claim.peer->namesake, namesake) && namesake) {
+      ousted_.push_back(claim.peer->link);
+      for (const Claim& heir : claims) Bequeath(*claim.peer, *heir.peer);
+    }
     if (namesake) contested_.insert(name);
   }
 }

@@ -18,8 +18,8 @@ struct Peer;
 // 1. The token in its hellos tells a process's own links from a namesake's.
 // 2. A holder whose links have closed leaves the name at once, so a node that restarts does not wait.
 // 3. While a name has several processes, each is probed. One that does not answer leaves the name to the
-// next,
-//    and has it back when it does.
+//    next, and has it back when it does.
+// 4. A host's version passes with its name: the next holder is not heard until it has that too.
 class NameClaims {
  public:
   // Each of these brings `Peer::namesake` up to date. Peers must stay in place until they leave.

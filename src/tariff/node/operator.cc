@@ -49,6 +49,7 @@ absl::StatusOr<wire::AdminResponse> Attempt(const OperatorCall& call, const wire
         absl::StrCat(reply.status().message(), "; `tariff status` says whether the store is within reach"));
   }
   if (!reply->has_admin_response()) return absl::UnavailableError(used + " is not a coordinator");
+  unanswered = unanswered && !reply->admin_response().settled();
   if (absl::Status status = StatusOf(reply->admin_response()); !status.ok()) return status;
   return std::move(*reply->mutable_admin_response());
 }
@@ -81,6 +82,7 @@ absl::StatusOr<wire::AdminResponse> Operator::Ask(const wire::AdminRequest& requ
   while (Clock::now() < deadline) {
     std::string used;
     call.timeout = std::min(patience, Until(deadline));
+    if (request.has_change()) message.mutable_admin_request()->mutable_change()->set_in_doubt(unanswered);
     absl::StatusOr<wire::AdminResponse> response = Attempt(call, message, used, unanswered);
     if (!response.ok() && !IsWorthRetrying(response.status()))
       return unanswered && request.has_change() ? RejectedAfterSilence(response.status()) : response.status();
@@ -122,8 +124,9 @@ absl::StatusOr<wire::ChangeResult> Operator::Change(wire::ChangeRequest request)
   return response->changed();
 }
 
-absl::StatusOr<wire::ChangeResult> Operator::Restore(Version version) const {
+absl::StatusOr<wire::ChangeResult> Operator::Restore(Version version, const std::string& history) const {
   wire::AdminRequest admin;
+  admin.mutable_restore()->set_history(history);
   admin.mutable_restore()->set_version(Number(version));
   admin.mutable_restore()->set_unix_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
   const absl::StatusOr<wire::AdminResponse> response = Ask(admin);

@@ -26,8 +26,9 @@ class Operator {
   struct Present {
     std::map<std::string, double> arriving;
   };
-  // Stores the policy of that version, from a coordinator's copy, above all versions.
-  absl::StatusOr<wire::ChangeResult> Restore(Version version) const;
+  // Stores the policy of that version, from a coordinator's copy, above all versions. It needs the
+  // `history`, as status names it, if two have that number.
+  absl::StatusOr<wire::ChangeResult> Restore(Version version, const std::string& history = "") const;
   // The newest version, by a linearizable read.
   absl::StatusOr<wire::State> Read(Present* present = nullptr) const;
   absl::StatusOr<wire::ChangeHistory> History(const wire::AdminRequest::History& request) const;

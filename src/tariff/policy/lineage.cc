@@ -4,6 +4,9 @@
 #include <utility>
 #include <vector>
 
+#include "absl/strings/str_cat.h"
+#include "tariff/economy/random.h"
+
 namespace tariff {
 namespace {
 
@@ -120,6 +123,16 @@ wire::LineageTip TipOf(const wire::State& state) {
 
 bool DivergesFrom(const Snapshot& next, const wire::LineageTip& held) {
   return next.state().version() >= held.version() && !AccountsFor(next.state(), held);
+}
+
+bool SurelyLacks(const wire::State& state, const wire::LineageTip& held) {
+  if (state.version() < held.version()) return true;
+  return !IsRestoredAbove(state, held.version()) &&
+         DescentOf(state, Link{held.run(), held.change(), held.is_receipt()}) == Descent::kNo;
+}
+
+std::string HistoryName(const wire::LineageTip& tip) {
+  return absl::StrCat(absl::Hex(Random::Mix(tip.run() + tip.change()) >> 32, absl::kZeroPad8));
 }
 
 bool Supersedes(const Snapshot& next, const Snapshot& held) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "tariff/policy/snapshot.h"
 
 // A store that has lost versions gives their numbers to others, so a number does not say what a version
@@ -18,6 +20,10 @@ wire::LineageTip TipOf(const wire::State& state);
 // Whether `next` has reached the number of the version that `held` describes, and yet does not account for
 // it. To follow it would give up an acknowledged change that no operator has given up.
 bool DivergesFrom(const Snapshot& next, const wire::LineageTip& held);
+// Whether `state` is below that version or is known to lack its last change, and no restore has settled that.
+bool SurelyLacks(const wire::State& state, const wire::LineageTip& held);
+// For operators. Two versions have the same one if they have the same last change.
+std::string HistoryName(const wire::LineageTip& tip);
 
 // Whether `next` may be stored in place of `held` though no operator has asked for that. It must account for
 // it, and not by a restore that came before the other's last change. Operators' clocks can only say no.

@@ -1,0 +1,209 @@
+// How a MeshRole takes versions and their signatures from its peers, and passes them on.
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "tariff/mesh/mesh_role.h"
+#include "tariff/policy/fleet_size.h"
+#include "tariff/policy/lineage.h"
+
+namespace tariff {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+// Another coordinator's signature comes with its own copy of the version, or with its next beat.
+constexpr Duration kLongestDoubt = 500ms;
+constexpr size_t kMostBytesInDoubt = 16 << 20;
+// Regions get a version from their own coordinators within a round trip of each other, and this much more.
+constexpr Duration kOwnWay = 150ms;
+
+// Hosts do not speak for the store, and routers' word must not reach it through a coordinator.
+bool PassesVersions(wire::Hello::Kind from, wire::Hello::Kind to) {
+  if (to == wire::Hello::HOST) return from == wire::Hello::MATCHER;
+  return IsControl(to) ? from == wire::Hello::COORDINATOR : from != wire::Hello::HOST;
+}
+
+}  // namespace
+
+void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
+  NoticeStop(now);
+  Peer* peer = FindPeer(link);
+  if (peer != nullptr && peer->recalled_at != kNever) {
+    if (snapshot->state().slice() || (snapshot_ && snapshot->state().fleet() != self_.fleet()) ||
+        !signatures_.Verify(*snapshot, snapshot->signature()).ok())
+      return Refuse(now, link, "no coordinator of this fleet vouches for the version that it handed back");
+    return OnHandedBack(now, snapshot->With({}));
+  }
+  // Only a host can live on a slice.
+  if (peer == nullptr || !PassesVersions(peer->hello.kind(), self_.kind()) ||
+      snapshot->state().slice() != (self_.kind() == wire::Hello::HOST)) {
+    return Drop(now, link);
+  }
+  if (RefuseStranger(now, link, snapshot->state().fleet())) return;
+  // Its sender no longer has signatures of the earlier one.
+  if (const auto doubt = doubts_.find(link); doubt != doubts_.end())
+    return Refuse(now, link, std::string(signatures_.Check(*doubt->second.offer).message()));
+  peer->heard_at = now;
+  if (const absl::Status vouched = signatures_.Check(*snapshot); !vouched.ok()) {
+    // What follows on the link counts on this version, so the link cannot go on without it.
+    if (!signatures_.MayWait(*snapshot)) return Refuse(now, link, std::string(vouched.message()));
+    doubts_[link] = {std::move(snapshot), now};
+    return SendBeat(now, *peer);
+  }
+  TakeState(now, *peer, std::move(snapshot));
+  SettleDoubts(now);
+}
+
+void MeshRole::Recall(Time now, Peer& router) {
+  router.recalled_at = now;
+  wire::Message message;
+  message.mutable_read_request();
+  Send(router, std::move(message));
+}
+
+void MeshRole::WaitBehind(Time now, LinkId link, wire::Message&& message) {
+  Doubt& doubt = doubts_[link];
+  if (message.beat().has_signature()) doubt.offer = doubt.offer->With(message.beat().signature());
+  const bool signature = message.beat().has_signature();
+  doubt.bytes += message.SpaceUsedLong();
+  doubt.behind.push_back(std::move(message));
+  if (doubt.bytes > kMostBytesInDoubt) return Drop(now, link);
+  if (signature) SettleDoubts(now);
+}
+
+void MeshRole::SettleDoubts(Time now) {
+  const auto passes = [&](const Doubt& doubt) { return signatures_.Check(*doubt.offer).ok(); };
+  // A sender that hears of a later version here signs only that one, so its offer is dropped unused.
+  const auto ends = [&](const auto& doubt) {
+    return doubt.second.offer->version() < version() || passes(doubt.second);
+  };
+  for (auto found = std::ranges::find_if(doubts_, ends); found != doubts_.end();
+       found = std::ranges::find_if(doubts_, ends)) {
+    const auto settled = doubts_.extract(found);
+    if (passes(settled.mapped())) TakeState(now, *FindPeer(settled.key()), std::move(settled.mapped().offer));
+    for (wire::Message& message : settled.mapped().behind) OnMessage(now, settled.key(), std::move(message));
+  }
+}
+
+void MeshRole::SweepDoubts(Time now) {
+  SettleDoubts(now);
+  const auto lapsed = [&](const auto& doubt) { return now - doubt.second.since >= kLongestDoubt; };
+  for (auto found = std::ranges::find_if(doubts_, lapsed); found != doubts_.end();
+       found = std::ranges::find_if(doubts_, lapsed))
+    Refuse(now, found->first, std::string(signatures_.Check(*found->second.offer).message()));
+}
+
+void MeshRole::NoteTip(const wire::Beat& beat) {
+  const uint64_t described = beat.tip().version();
+  if (self_.kind() == wire::Hello::HOST && described > tip().version() && Version{described} <= version())
+    *self_.mutable_tip() = beat.tip();
+}
+
+void MeshRole::FillTip(const Peer& peer, wire::Beat& beat) const {
+  const auto is_news = [&] {
+    return tip().change() != peer.tip().change() && !DivergesFrom(*snapshot_, peer.tip());
+  };
+  if (snapshot_ && (self_.kind() == wire::Hello::HOST || (peer.Is(wire::Hello::HOST) && is_news())))
+    *beat.mutable_tip() = tip();
+}
+
+void MeshRole::TakeState(Time now, Peer& peer, SnapshotPtr snapshot) {
+  peer.offered = std::max(peer.offered, snapshot->version());
+  peer.hello.set_fleet(snapshot->state().fleet());
+  peer.signatures.Add(snapshot->version(), snapshot->signature());
+  if (snapshot->version() == version() && signatures_.Keep(snapshot->signature())) {
+    for (Peer* other : peers_) SendSignatures(now, *other);
+  }
+  // A store that has lost versions counts on without their changes. Coordinators weigh that themselves, and
+  // matchers do so for their hosts.
+  const bool declined = self_.kind() != wire::Hello::COORDINATOR && self_.kind() != wire::Hello::HOST &&
+                        DivergesFrom(*snapshot, tip());
+  // That peer's work follows it, though another has brought a newer one.
+  if (declined || snapshot->version() < version())
+    layouts_.Remember(snapshot->pipelines(), snapshot_->pipelines());
+  if (!declined) OnPeerState(now, std::move(snapshot));
+}
+
+void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {
+  if (!snapshot || snapshot->version() <= version()) return;
+  if (snapshot_ && snapshot->state().fleet() != self_.fleet()) return;
+  if (!snapshot_) {
+    self_.set_fleet(snapshot->state().fleet());
+    for (size_t place = 0; place < peers_.size();) {
+      if (!RefuseStranger(now, peers_[place]->link, peers_[place]->hello.fleet())) ++place;
+    }
+  }
+  if (snapshot_) layouts_.Remember(snapshot_->pipelines(), snapshot->pipelines());
+  snapshot_ = std::move(snapshot);
+  if (!snapshot_->state().slice()) *self_.mutable_tip() = TipOf(snapshot_->state());
+  adopted_at_ = now;
+  wide_ = IsWide(snapshot_->policy());
+  signatures_.Adopt(snapshot_);
+  OnVersion(now);
+  OfferVersion();
+  for (const LinkId id : std::vector(greeting_)) {
+    const auto found = links_.find(id);
+    if (found == links_.end()) continue;
+    Link& link = *found->second;
+    if (!link.greeted) {
+      Greet(now, link);
+    } else if (link.parked && !HasNoPlaceFor(link.peer.hello)) {
+      Drop(now, id);
+    }
+  }
+}
+
+void MeshRole::OfferVersion() {
+  for (Peer* peer : peers_) {
+    if (peer->offered >= version()) continue;
+    if (!CanWait(*peer)) Offer(*peer);
+    if (peer->skipped <= peer->offered)
+      std::tie(peer->skipped, peer->skipped_at) = std::pair(version(), adopted_at_);
+  }
+}
+
+void MeshRole::OfferLater(Time now, Peer& peer) {
+  if (peer.offered >= version()) return;
+  if (peer.skipped <= peer.offered)
+    std::tie(peer.skipped, peer.skipped_at) = std::pair(version(), adopted_at_);
+  if (!CanWait(peer) || now >= peer.skipped_at + peer.round_trip() + kOwnWay) Offer(peer);
+}
+
+SnapshotPtr MeshRole::StateFor(const Peer& peer) const {
+  return peer.Is(wire::Hello::HOST) ? nullptr : snapshot_;
+}
+
+void MeshRole::Offer(Peer& peer) {
+  if (peer.offered >= version() || !PassesVersions(self_.kind(), peer.hello.kind())) return;
+  const SnapshotPtr state = StateFor(peer);
+  if (!state || state->version() <= peer.offered) return;
+  const SnapshotPtr sent = peer.Is(wire::Hello::COORDINATOR) ? state : signatures_.Signed(state);
+  network_.SendState(peer.link, sent);
+  peer.offered = sent->version();
+  peer.signatures.Add(sent->version(), sent->signature());
+}
+
+// A coordinator that has restarted may be unable to release a version that routers have had for long.
+SnapshotPtr MeshRole::SharedWith(const Peer& peer) const {
+  if (!PassesVersions(self_.kind(), peer.hello.kind())) return nullptr;
+  SnapshotPtr state = !peer.Is(wire::Hello::HOST) && peer.offered == version() ? snapshot_ : StateFor(peer);
+  return state && state->version() == peer.offered ? state : nullptr;
+}
+
+void MeshRole::SendSignatures(Time now, Peer& peer) {
+  if (!peer.beat.has_signer_issued() || peer.beat.signer_issued() != 0) return;
+  const SnapshotPtr state = SharedWith(peer);
+  if (!state) return;
+  while (std::optional<wire::Signature> another = signatures_.Another(state, peer.signatures))
+    SendBeat(now, peer, /*urgent=*/false, std::move(another));
+}
+
+void MeshRole::TradeSignatures(Time now, Peer& peer) {
+  if (PassesVersions(peer.hello.kind(), self_.kind()) && signatures_.OnBeat(peer.beat)) {
+    for (Peer* other : peers_) SendSignatures(now, *other);
+  }
+  SendSignatures(now, peer);
+}
+
+}  // namespace tariff

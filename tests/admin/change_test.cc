@@ -190,6 +190,34 @@ TEST_F(ChangeTest, NoEditOfTheHostsLiftsACut) {
   EXPECT_DOUBLE_EQ(Budgets(policy()).fleet, 0.3 * AllLanes(file).fleet);
 }
 
+TEST_F(ChangeTest, ALowerHostBudgetLiftsNoCap) {
+  ASSERT_TRUE(Submit("budget { share: 0.3 }").ok());
+  wire::Policy file = policy();
+  wire::Policy::PowerCap& heat = *file.add_power_caps();
+  heat.set_name("heat");
+  heat.set_region("east");
+  heat.set_share(0.25);
+  ASSERT_EQ(Submit(Apply(file)).status(), absl::OkStatus());
+  const std::vector<std::optional<double>> before = CapLanes(policy());
+  file.set_host_budget(0.25);
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    ASSERT_EQ(Submit(Apply(file)).status(), absl::OkStatus());
+    EXPECT_EQ(CapLanes(policy())[kEast], before[kEast]);
+    EXPECT_EQ(CapLanes(policy()).back(), before.back());
+  }
+}
+
+TEST_F(ChangeTest, ARegionWithoutCellsOrExpectedHostsCannotBeCappedAtAShare) {
+  wire::Policy file = policy();
+  wire::Policy::Region& region = *file.add_regions() = wire::Policy::Region(file.regions(0));
+  region.set_name("zenith");
+  region.set_budget(1);
+  for (const auto& other : policy().regions()) (*region.mutable_rtt_ms())[other.name()] = 50;
+  ASSERT_EQ(Submit(Apply(file)).status(), absl::OkStatus());
+  EXPECT_THAT(Submit("budget { region: 'zenith' share: 0.7 }").status().ToString(),
+              HasSubstr("expects none"));
+}
+
 TEST_F(ChangeTest, ABudgetThatHoldsNoHostBackGrowsWithTheHosts) {
   wire::Policy file = policy();
   EastCell(file).mutable_pools(0)->set_first(1000);

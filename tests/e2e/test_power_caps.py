@@ -43,6 +43,19 @@ def test_the_tightest_cap_binds_and_its_end_lifts_no_other(fleet):
     assert [it for it in reasons if it] == ["grid has ended", "grid begins"]
 
 
+def test_hosts_that_share_a_seed_keep_to_a_cap(fleet):
+    hosts = fleet.find("host", "east")
+    for host in hosts:
+        host.stop()
+        words = host.command
+        at = words.index("--seed") if "--seed" in words else len(words)
+        words[at:at + 2] = ["--seed", "1"]
+        fleet.start(host)
+    with fleet.load():
+        fleet.tariff("cap", "set", "heat", 2, "--lanes", "--region", "east", "--wait")
+        await_budget(fleet, 2)
+
+
 def test_a_file_holds_caps_and_cannot_loosen_one_unasked(fleet):
     cap = "\n[caps.storm]\nbudget = 0.6\nfrom = 2020-01-01T00:00:00Z\nuntil = 2999-07-01T18:30:00-05:00\n"
     file = edited_policy(fleet, lambda text: text + cap)

@@ -76,11 +76,13 @@ std::vector<std::string> KeepCuts(const Policy& old, Policy& policy) {
   std::vector<std::string> kept;
   for (const Budget& budget : ListBudgets(policy)) {
     const Budget* was = Find(before, budget.name);
-    if (was == nullptr || budget.stated_lanes) continue;
+    if (was == nullptr || budget.share > was->share) continue;
+    const bool uncaps = was->share < old.host_budget() && budget.share >= policy.host_budget() &&
+                        std::min(was->lanes, budget.lanes) > 0;
+    if (budget.stated_lanes && (!uncaps || budget.stated_lanes == budget.lanes)) continue;
     const bool grows = was->divided && was->lanes > 0 && budget.lanes > was->lanes * kRounding;
-    const bool asked = budget.share > was->share;
-    if (asked || (!grows && !was->stated_lanes)) continue;
-    const double lanes = grows ? was->lanes : was->stated_lanes.value_or(0);
+    if (!grows && !uncaps && !was->stated_lanes) continue;
+    const double lanes = grows || uncaps ? std::min(was->lanes, budget.lanes) : was->stated_lanes.value_or(0);
     SetLanes(budget.name, lanes, policy);
     const std::string whose = budget.name.empty() ? "the fleet" : budget.name;
     kept.push_back(budget.lanes * kRounding < std::min(lanes, was->lanes)

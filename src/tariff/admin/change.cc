@@ -239,7 +239,7 @@ absl::StatusOr<wire::ChangeResult> Edit(const Request& request, Policy& policy) 
   Policy next = policy;
   absl::Status status = EditWithRollouts(request, policy, next, *result.mutable_kept());
   if (status.ok()) status = ValidatePolicy(next);
-  if (const auto fault = status.ok() && !FindEmptyBudget(policy) ? FindEmptyBudget(next) : std::nullopt)
+  if (const auto fault = status.ok() ? FindEmptyBudget(next, &policy) : std::nullopt)
     status = absl::InvalidArgumentError(fault->Text());
   if (status.ok() && HasOpenHost(policy) && !HasOpenHost(next))
     status = absl::InvalidArgumentError("no host would be left to serve");

@@ -36,7 +36,7 @@ MeshCoordinator::MeshCoordinator(CoordinatorConfig config, Network& network, Sto
       refill_(config_, *this, store_, quorum_, reports_),
       tenure_(*this, store_, quorum_),
       post_(*this),
-      rolls_(*this, quorum_, Random::Mix(config_.seed)),
+      rolls_(*this, quorum_, Random::Mix(ProcessSeed(network.notary(), config_.seed))),
       leasing_(*this, tenure_, rolls_, post_, reports_) {}
 
 // Each of two colleagues dials the other. They speak over the link that the first by name has dialled.

@@ -38,7 +38,7 @@ std::vector<std::string> Qualified(std::vector<std::string> scorers, const std::
   return scorers;
 }
 
-wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes& lanes) {
+wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes& lanes, uint64_t process) {
   wire::Hello hello;
   hello.set_kind(wire::Hello::HOST);
   hello.set_region(config.region);
@@ -46,7 +46,7 @@ wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes&
   hello.set_lanes(lanes.count());
   hello.set_resumes(ranker.Resumes());
   for (const std::string& scorer : Qualified(ranker.Scorers(), config.product)) hello.add_scorers(scorer);
-  const std::string name = config.name.empty() ? absl::StrCat("new-", absl::Hex(config.seed)) : config.name;
+  const std::string name = config.name.empty() ? absl::StrCat("new-", absl::Hex(process)) : config.name;
   hello.set_name(
       HostName(config.region, config.hardware, config.any_number ? name : absl::StrCat(config.number)));
   hello.set_number(config.any_number ? 0 : config.number);
@@ -76,17 +76,19 @@ wire::Message RefusalFor(v1::Refusal::Reason reason) {
 class HostRole final : public Host, public MeshRole, private Scheduler::Listener {
  public:
   HostRole(HostConfig config, Network& network, Ranker& ranker, Lanes& lanes, Ledger* ledger)
-      : MeshRole(network, HelloOf(config, ranker, lanes), config.seed),
+      : MeshRole(network, HelloOf(config, ranker, lanes, ProcessSeed(network.notary(), config.seed)),
+                 config.seed),
         config_(std::move(config)),
         ranker_(ranker),
         ledger_(ledger),
         scheduler_(lanes, *this, ledger) {}
 
   void Start(Time now) override {
-    allowance_ = MakeSublease(now, *this, scheduler_, ledger_, config_.seed);
+    const uint64_t process = ProcessSeed(network().notary(), config_.seed);
+    allowance_ = MakeSublease(now, *this, scheduler_, ledger_, process);
     const std::string& name = config_.any_number && !config_.family.empty() ? config_.family : self().name();
     catching_up_ =
-        std::make_unique<CatchingUp>(now, *this, network().notary(), config_.matchers, name, config_.seed);
+        std::make_unique<CatchingUp>(now, *this, network().notary(), config_.matchers, name, process);
     if (!config_.coordinators.empty()) catching_up_->AwaitCoordinators(now);
     matchers_.Start(now);
   }

@@ -114,7 +114,8 @@ class Matcher final : public MatcherRole {
   void OnTick(Time now) override;
 
   void OpenBudget() {
-    budget_ = MakeLeasedBudget(started_at_, *this, roster_, config_.seed + Number(version()));
+    budget_ = MakeLeasedBudget(started_at_, *this, roster_,
+                               ProcessSeed(network().notary(), config_.seed) + Number(version()));
     orders_.SetBudget(*budget_);
   }
   // Takes from the version what its own settings leave out: its region and its address.

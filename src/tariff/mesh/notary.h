@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "absl/status/statusor.h"
+#include "tariff/policy/digest.h"
 
 namespace tariff {
 
@@ -28,5 +30,11 @@ class Notary {
   virtual absl::Status Verify(const std::string& signer, const std::string& statement,
                               const std::string& signature) = 0;
 };
+
+// For ids that no other process may have. Operators can give many nodes one `seed`, also across restarts.
+inline uint64_t ProcessSeed(Notary* notary, uint64_t seed) {
+  const std::string secret = notary != nullptr ? notary->Secret() : "";
+  return secret.empty() ? seed : std::hash<std::string>()(Digest({"process", secret}));
+}
 
 }  // namespace tariff

@@ -13,6 +13,8 @@ constexpr double kNone = std::numeric_limits<double>::infinity();
 struct Limit {
   double share = 1;
   double lanes = kNone;
+  // The tightest share among those power caps alone.
+  double power_share = 1;
 };
 
 // Visits each region's figure, and last the fleet's.
@@ -20,9 +22,10 @@ void ForEachLimit(const wire::Policy& policy, LaneTotals& totals, const auto& vi
   const auto capped = [&](const std::string& region, Limit limit) {
     for (const wire::Policy::PowerCap& cap : policy.power_caps()) {
       if (cap.region() != region || cap.start() != 0) continue;
-      if (cap.has_share()) limit.share = std::min(limit.share, cap.share());
+      if (cap.has_share()) limit.power_share = std::min(limit.power_share, cap.share());
       if (cap.has_lanes()) limit.lanes = std::min(limit.lanes, cap.lanes());
     }
+    limit.share = std::min(limit.share, limit.power_share);
     return limit;
   };
   for (int index = 0; const wire::Policy::Region& region : policy.regions())
@@ -81,8 +84,9 @@ std::vector<std::optional<double>> CapLanes(const wire::Policy& policy) {
   std::vector<std::optional<double>> caps;
   LaneTotals expected = AllLanes(policy);
   ForEachLimit(policy, expected, [&](double all, Limit limit) {
-    const double lanes =
-        std::min(limit.share < policy.host_budget() ? limit.share * all : kNone, limit.lanes);
+    double lanes = limit.lanes;
+    if (limit.share < policy.host_budget()) lanes = std::min(lanes, limit.share * all);
+    if (limit.power_share < 1 && all > 0) lanes = std::min(lanes, limit.power_share * all);
     caps.push_back(lanes < kNone ? std::optional(lanes) : std::nullopt);
   });
   return caps;

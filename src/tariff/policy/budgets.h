@@ -29,7 +29,8 @@ inline bool IsDivided(const wire::Policy& policy, const LaneTotals& shares, int 
 }
 
 // By region, and last for the fleet: the lanes of each budget that is a cap. One is if it is stated in lanes,
-// or is a share below the host budget. Hosts keep any other by themselves, however many start.
+// is a share below the host budget, or is a power cap's share below 1. Hosts keep any other by themselves,
+// however many start.
 std::vector<std::optional<double>> CapLanes(const wire::Policy& policy);
 
 }  // namespace tariff

@@ -248,8 +248,9 @@ std::optional<Snapshot::Cap> Snapshot::CapAt(int scope) const {
   const std::string_view region =
       scope < policy().regions_size() ? policy().regions(scope).name() : std::string_view();
   const auto found = std::ranges::find(state_->caps(), region, &wire::Cap::region);
-  const wire::Cap& cap = found == state_->caps().end() ? wire::Cap::default_instance() : *found;
-  return Cap{Version{cap.since()}, *lanes, &cap.floors()};
+  // Earlier releases opened no cap for a power cap above the host budget. The next change does.
+  if (found == state_->caps().end()) return std::nullopt;
+  return Cap{Version{found->since()}, *lanes, &found->floors()};
 }
 
 bool Snapshot::DividesBudgets() const {

@@ -348,6 +348,12 @@ absl::Status StatusOf(const std::optional<PolicyFault>& fault) {
   return fault ? absl::InvalidArgumentError(fault->Text()) : absl::OkStatus();
 }
 
+// Nobody would be there to see a cap fail as it begins.
+std::vector<std::optional<double>> EventualCaps(Policy policy) {
+  for (Policy::PowerCap& cap : *policy.mutable_power_caps()) cap.clear_start();
+  return CapLanes(policy);
+}
+
 }  // namespace
 
 std::string PolicyFault::Text() const {
@@ -361,13 +367,24 @@ std::optional<PolicyFault> FindFault(const Policy& policy, Extent extent) {
   return Checker(policy, listed, extent).Run();
 }
 
-std::optional<PolicyFault> FindEmptyBudget(const Policy& policy) {
-  // Nobody would be there to see a cap fail as it begins.
-  Policy later = policy;
-  for (Policy::PowerCap& cap : *later.mutable_power_caps()) cap.clear_start();
-  const std::vector<std::optional<double>> caps = CapLanes(later);
-  const auto scope = static_cast<int>(std::ranges::find(caps, std::optional(0.0)) - caps.begin());
-  if (!policy.cells().empty() || scope > policy.regions_size()) return std::nullopt;
+std::optional<PolicyFault> FindEmptyBudget(const Policy& policy, const Policy* before) {
+  // A stored policy keeps the shares of regions whose cells have gone, so a file may have those too.
+  if (before == nullptr && !policy.cells().empty()) return std::nullopt;
+  const std::vector<std::optional<double>> caps = EventualCaps(policy);
+  const auto is_excused = [&](int scope) {
+    if (before == nullptr) return false;
+    const std::optional<int> former = scope < policy.regions_size()
+                                          ? PlaceOf(before->regions(), policy.regions(scope).name())
+                                          : before->regions_size();
+    const std::optional<double> was = former ? EventualCaps(*before)[*former] : std::nullopt;
+    const bool lost_its_cells =
+        scope < policy.regions_size() && !policy.cells().empty() &&
+        std::ranges::count(before->cells(), policy.regions(scope).name(), &Policy::Cell::region) > 0;
+    return was && (*was == 0 || lost_its_cells);
+  };
+  int scope = 0;
+  while (scope <= policy.regions_size() && (caps[scope] != 0.0 || is_excused(scope))) ++scope;
+  if (scope > policy.regions_size()) return std::nullopt;
   PolicyFault fault{{"fleet_budget"},
                     "is a share of the hosts that the policy expects, and it expects none; give each region "
                     "its `hosts`, or state the budget in lanes"};

@@ -52,7 +52,8 @@ std::optional<PolicyFault> FindProductFault(const wire::Policy::Product& product
 
 // Of a valid policy: a budget that is a share of no hosts, and so would stop all that start. Stored policies
 // may have one.
-std::optional<PolicyFault> FindEmptyBudget(const wire::Policy& policy);
+// With `before`, it finds only one that the change from that policy brings.
+std::optional<PolicyFault> FindEmptyBudget(const wire::Policy& policy, const wire::Policy* before = nullptr);
 
 // Ok only if every name resolves and every number is in range.
 absl::Status ValidatePolicy(const wire::Policy& policy, Extent extent = Extent::kWhole);

@@ -15,7 +15,7 @@ def test_a_model_is_safe_and_needs_every_rule(model, tmp_path):
     subprocess.run("gcc -O1 -w -DSAFETY -DNOREDUCE -o pan pan.c".split(), cwd=tmp_path, check=True)
 
     def search(weakened):
-        command = ["./pan", "-n", "-E", "-m100000"]
+        command = ["./pan", "-n", "-E", "-m1000000"]
         return subprocess.check_output(command, cwd=tmp_path, env={"WEAKEN": weakened}, text=True)
 
     whole = search("0")

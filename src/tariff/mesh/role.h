@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <initializer_list>
+#include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -28,6 +30,9 @@ struct Credential {
   std::string name;
 };
 
+// Memory that is charged to a caller until this is dropped.
+using Charge = std::shared_ptr<void>;
+
 // A role's effects. Links are ordered and reliable until they close. No call blocks or calls back into the
 // role, and a call on a closed link does nothing.
 class Network {
@@ -49,6 +54,8 @@ class Network {
   virtual float Loss(LinkId /*link*/) const { return 0; }
   // A hint, for the processor's cache: something is about to be sent on each of these.
   virtual void Prepare(std::span<const LinkId> /*links*/) const {}
+  // For bytes that are held for a caller's link. Nothing if they would pass the limit on memory.
+  virtual std::optional<Charge> ChargeFor(LinkId /*link*/, size_t /*bytes*/) { return Charge(); }
   virtual void SendState(LinkId link, const SnapshotPtr& snapshot) = 0;
   // Nothing more is heard of the link, not even OnClose.
   virtual void Close(LinkId link) = 0;

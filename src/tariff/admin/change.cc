@@ -146,6 +146,7 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
     case Request::kStage:
     case Request::kMoveStage:
       return absl::InvalidArgumentError("a staged change cannot hold another");
+    case Request::kElapse:
     case Request::EDIT_NOT_SET:
       break;
   }

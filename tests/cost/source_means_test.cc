@@ -27,6 +27,14 @@ class Statements : public testing::Test {
     means_.OnAnswer(snapshot_->pipelines().first().catalog(), work, measured);
   }
 
+  // Two probes, a second apart, find the same.
+  void Establish(const std::array<float, 2>& stated, const std::array<float, 2>& truth) {
+    for (const int second : {-1, 0}) {
+      Tick(std::chrono::seconds(second));
+      Answer(Send(stated), truth);
+    }
+  }
+
   // What its host sizes and meters the scorer's first call by.
   static float Metered(const wire::Work& work, int scorer) {
     const auto& usual = work.study().usual_cost_us();
@@ -148,13 +156,24 @@ TEST_F(Statements, ManyRequestsInFlightCorrectAnErrorOnce) {
 }
 
 TEST_F(Statements, AScorerThatWasOnceMeasuredTooDearToRunIsOfferedAgain) {
-  Answer(Send({10, 200}), {10, 4000});
+  Establish({10, 200}, {10, 4000});
   EXPECT_GT(Send({10, 200}).item_cost_us(1), 3000);
   for (int request = 0; request < 40; ++request) {
     const wire::Work work = Send({10, 200});
     Answer(work, {10, work.item_cost_us(1) < 300 ? 200.F : 0});
   }
   EXPECT_NEAR(Send({10, 200}).item_cost_us(1), 200, 1);
+}
+
+TEST_F(Statements, ProbesThatMetOneStallDecideNothingBeforeOrAfterASoundOne) {
+  const wire::Work probe = Send({10, 200});
+  for (const bool measured : {false, true}) {
+    if (measured) Answer(probe, {10, 200});
+    for (int lane = 0; lane < 4; ++lane) Answer(probe, {10, 1e5F});
+    const wire::Work next = Send({10, 200});
+    EXPECT_NEAR(Metered(next, 1), 200, 1);
+    EXPECT_NE(Probed(next, 1), measured);
+  }
 }
 
 TEST_F(Statements, ARequestThatIsTrulyFarDearerIsMeteredAtItsCost) {
@@ -178,7 +197,7 @@ TEST_F(Statements, AStatementFarBelowTheUsualIsMeteredAtTheUsual) {
 }
 
 TEST_F(Statements, AScorerThatIsTrulyTooDearIsSeldomProbed) {
-  Answer(Send({600, 12'000}), {600, 12'000});
+  Establish({600, 12'000}, {600, 12'000});
   int probes = 0;
   for (int request = 0; request < 2000; ++request) {
     Tick(FromMillis(100) * request);
@@ -191,7 +210,7 @@ TEST_F(Statements, AScorerThatIsTrulyTooDearIsSeldomProbed) {
 }
 
 TEST_F(Statements, AScorerThatIsTrulyTooDearStaysDearThoughItIsNeverRun) {
-  Answer(Send({600, 12'000}), {600, 12'000});
+  Establish({600, 12'000}, {600, 12'000});
   for (int request = 0; request < 200; ++request) Answer(Send({600, 12'000}), {600, 0});
   EXPECT_GT(Send({600, 12'000}).item_cost_us(1), 12'000 / 4);
 }

@@ -104,6 +104,40 @@ class Misstating final : public Network {
   const float& multiple_;
 };
 
+// Whichever host is the first to probe the large model hangs in that call.
+TEST(StatedCosts, AProbeThatHangsOnOneHostTakesNoDepthFromTheOthers) {
+  const float truly = 1;
+  std::deque<Misstating> networks;
+  std::array<std::unique_ptr<Patient>, 3> patients;
+  sim::Options options = Ward(patients);
+  options.parts.caller = [&](CallerConfig config, Network& network) {
+    return MakeCaller(std::move(config), networks.emplace_back(network, truly));
+  };
+  std::vector<std::string> depths;
+  options.on_response = [&](const Request&, Duration, const v1::RankResponse& response) {
+    depths.push_back(response.answer().depth());
+  };
+  Trial trial(Script(40s, R"(
+      surfaces.ads = { share = 1, value_median = 1000, value_sigma = 0.1 }
+      classes.plain = { lanes = 1, speed = { light = 1, medium = 0, large = 4, rerank = 4 } }
+      regions.east = { hosts = { plain = 3 }, rate = 0.5 })"),
+              options);
+  for (const auto& patient : patients) {
+    patient->remote = true;
+    patient->ailment = Ailment::kOneRequestHangs;
+  }
+  while (std::ranges::none_of(patients, [](const auto& patient) { return patient->hung() > 0; })) {
+    ASSERT_LT(trial.run().now(), 20s);
+    trial.run().RunUntil(trial.run().now() + 1ms);
+  }
+  for (const auto& patient : patients) patient->ailment = Ailment::kNone;
+  trial.run().RunUntil(trial.run().now() + 200ms);
+  depths.clear();
+  trial.run().Finish();
+  ASSERT_GE(depths.size(), 8);
+  EXPECT_THAT(depths, testing::Each(testing::HasSubstr("large")));
+}
+
 TEST_P(AnyLanes, CallersCostsOnAnyScaleCostNobodyAnswersOrDepth) {
   for (const float misstated : {1e-3F, 1 / 6.F, 6.F, 1e3F}) {
     SCOPED_TRACE(misstated);

@@ -28,6 +28,8 @@ constexpr Duration kStraysFor = FromMillis(400);
 constexpr int kTimedEvery = 32;
 constexpr Duration kTimedGap = std::chrono::seconds(1);
 constexpr int kMostConfirmations = 3;
+// Probes that are closer together than this may have met the same fault.
+constexpr Duration kRepeatGap = std::chrono::seconds(1);
 // A mean above this many times its prior may be what keeps its scorer from running.
 constexpr float kDearer = 1.5F;
 // With only one source, hosts' pace could explain its costs as well. This leaves the level to them.
@@ -83,6 +85,13 @@ SourceMeans::Plan SourceMeans::Mean::Forecast(Time now, float statement, float p
     if (plan.probe) plan.bound_us = std::exchange(plan.cost_us, prior_us * believed);
   }
   return plan;
+}
+
+bool SourceMeans::Mean::AwaitsRepeat(Time now, float statement, float cost_us, bool probed) {
+  const float expected_us = cost_us_ * std::max(Ratio(statement, statement_), 1.F);
+  const bool dear = probed && cost_us > expected_us * kOutlier;
+  dear_since_ = dear ? std::min(dear_since_, now) : kNever;
+  return dear && now < dear_since_ + kRepeatGap;
 }
 
 void SourceMeans::Mean::Observe(float statement, float cost_us, float prior_us, bool probed) {
@@ -159,10 +168,16 @@ void SourceMeans::OnAnswer(const Catalog& catalog, const wire::Work& work, const
     if (!(cost_us > 0 && std::isfinite(cost_us))) continue;
     const Scorer& scorer = catalog.scorers()[index];
     const float stated = study.stated_cost(index);
-    if (const auto mean = means_.find(KeyOf(study.cost_source(), scorer, stated > 0)); mean != means_.end()) {
-      mean->second.Observe(StatementOf(stated), std::clamp(cost_us, kMinItemCostUs, kMaxItemCostUs),
-                           scorer.item_cost_us, Has(study.probed_scorers(), index));
+    const auto mean = means_.find(KeyOf(study.cost_source(), scorer, stated > 0));
+    if (mean == means_.end()) continue;
+    const bool probed = Has(study.probed_scorers(), index);
+    // A baseline that was answered has fitted at that cost, so its figure keeps no work out.
+    if (!Has(catalog.Using(index), kBaseline) &&
+        mean->second.AwaitsRepeat(now_, StatementOf(stated), cost_us, probed)) {
+      continue;
     }
+    mean->second.Observe(StatementOf(stated), std::clamp(cost_us, kMinItemCostUs, kMaxItemCostUs),
+                         scorer.item_cost_us, probed);
   }
 }
 

@@ -45,6 +45,8 @@ class SourceMeans {
   class Mean {
    public:
     Plan Forecast(Time now, float statement, float prior_us, bool optional);
+    // Whether to wait for a second probe, since this one may have met a stall or a hang of its host's own.
+    bool AwaitsRepeat(Time now, float statement, float cost_us, bool probed);
     void Observe(float statement, float cost_us, float prior_us, bool probed);
     Time used_at() const { return used_at_; }
 
@@ -63,6 +65,8 @@ class SourceMeans {
     bool belied_ = false;
     // Probes in a row that found it as dear as was thought.
     int confirmations_ = 0;
+    // Since then, every measurement has been a probe's, and an outlier.
+    Time dear_since_ = kNever;
     // Outliers in a row, and the first one's time.
     int strays_ = 0;
     Time strays_since_;

@@ -12,7 +12,7 @@
 #include "tariff/admin/product_change.h"
 #include "tariff/admin/releases.h"
 #include "tariff/admin/response.h"
-#include "tariff/admin/stage_change.h"
+#include "tariff/admin/rollback.h"
 #include "tariff/admin/text.h"
 #include "tariff/policy/budgets.h"
 #include "tariff/policy/file/policy_file.h"
@@ -54,14 +54,6 @@ CLI::Option* AddVersion(CLI::App& command, const std::string& name, Flags& flags
       ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""));
 }
 
-// The rollout under way that an undo would mean: that of `product`, or else the one that the last change
-// moved.
-std::optional<wire::Policy::Product> StagedLast(const wire::State& current, const std::string& product) {
-  const std::optional<std::string> name = product.empty() ? StagedProduct(current.change()) : product;
-  std::optional<wire::Policy::Product> table = name ? TableOf(current.policy(), *name) : std::nullopt;
-  return table && IsUnderWay(table->rollout()) ? table : std::nullopt;
-}
-
 absl::Status CheckStored(std::optional<uint64_t> version, const wire::State& current) {
   if (version.value_or(0) <= current.version()) return absl::OkStatus();
   return absl::NotFoundError(
@@ -69,10 +61,11 @@ absl::Status CheckStored(std::optional<uint64_t> version, const wire::State& cur
 }
 
 // The policy that `version` held, or else the newest, with the change that made it.
-absl::StatusOr<wire::ChangeHistory::Entry> Fetch(const Connector& connect, std::optional<uint64_t> version) {
+absl::StatusOr<wire::ChangeHistory::Entry> Fetch(const Connector& connect, std::optional<uint64_t> version,
+                                                 Operator::Present* present = nullptr) {
   const absl::StatusOr<Operator> fleet = connect();
   if (!fleet.ok()) return fleet.status();
-  const absl::StatusOr<wire::State> current = fleet->Read();
+  const absl::StatusOr<wire::State> current = fleet->Read(present);
   if (!current.ok()) return current.status();
   if (absl::Status stored = CheckStored(version, *current); !stored.ok()) return stored;
   wire::ChangeHistory::Entry newest;
@@ -137,14 +130,16 @@ void AddShow(CLI::App& policy, const FlagsPtr& flags) {
 }
 
 absl::Status Compare(const Flags& flags, const Connector& connect, const Printer& print) {
-  const absl::StatusOr<wire::ChangeRequest> request = MakeApply(flags.file, flags.exact);
+  absl::StatusOr<wire::ChangeRequest> request = MakeApply(flags.file, flags.exact);
   if (!request.ok()) return request.status();
   absl::StatusOr<wire::Policy> base;
   std::string base_name = flags.base_file;
   uint64_t base_version = 0;
   if (flags.base_file.empty()) {
-    const absl::StatusOr<wire::ChangeHistory::Entry> entry = Fetch(connect, flags.version);
+    Operator::Present present;
+    const absl::StatusOr<wire::ChangeHistory::Entry> entry = Fetch(connect, flags.version, &present);
     if (!entry.ok()) return entry.status();
+    if (!flags.version) *request->mutable_time() = present.time;
     base = entry->policy();
     base_version = entry->change().version();
     base_name = absl::StrCat("version ", base_version);
@@ -220,15 +215,12 @@ void AddRollback(CLI::App& policy, const FlagsPtr& flags) {
            [flags, product](const Operator& fleet,
                             const wire::State& current) -> absl::StatusOr<wire::ChangeRequest> {
              if (absl::Status stored = CheckStored(flags->version, current); !stored.ok()) return stored;
-             if (const auto staged = StagedLast(current, *product); staged && !flags->version)
-               return MakeMove(*staged, wire::Rollout::ABORTED);
-             if (!product->empty()) {
-               return fleet.MakeProductRollback(
-                   *product, flags->version ? std::optional(Version{*flags->version}) : std::nullopt,
-                   flags->exact);
-             }
-             return flags->version ? fleet.MakeRollback(Version{*flags->version}, flags->exact)
-                                   : fleet.MakeUndo();
+             const HistoryReader read = std::bind_front(&Operator::History, &fleet);
+             if (flags->version)
+               return MakeRollback(read, current, *product, Version{*flags->version}, flags->exact);
+             Operator::Present present;
+             if (absl::Status timed = fleet.Read(&present).status(); !timed.ok()) return timed;
+             return MakeUndo(read, current, *product, present.time);
            });
 }
 

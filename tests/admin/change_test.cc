@@ -89,7 +89,7 @@ TEST_F(ChangeTest, ABadRequestChangesNothing) {
   for (const char* text :
        {"", "budget { share: nan }", "budget { share: 0 }", "budget { region: 'north' share: 0.5 }",
         "disabled { names: 'small' }", "disabled { names: 'huge' }", "floor { price: -1 }",
-        "floor { region: 'north' }", "drain { names: ['east', 'west/old/6'] }", "undrain { names: 'north' }",
+        "floor { region: 'north' }", "drain { names: ['east', 'west/odd/6'] }", "undrain { names: 'north' }",
         "pin { depth: 'deeper' }", "pin { shadow: true }", "apply {}", R"(reason: 'a\nb' pin {})"}) {
     EXPECT_EQ(Submit(text).status().code(), StatusCode::kInvalidArgument) << text;
   }
@@ -122,7 +122,7 @@ TEST_F(ChangeTest, ARetryDoesNotUndoALaterChange) {
   }
   EXPECT_EQ(Submit(first).status().code(), StatusCode::kUnknown);
   EXPECT_EQ(policy().fleet_budget(), 0.6);
-  EXPECT_TRUE(Submit("id: 8 sent_after: 2 budget { share: 0.5 }").ok());
+  EXPECT_EQ(Submit("id: 8 sent_after: 2 budget { share: 0.5 }").status().code(), StatusCode::kAborted);
 }
 
 TEST_F(ChangeTest, ApplyKeepsOverridesThatTheFileLacks) {
@@ -265,12 +265,9 @@ TEST_F(ChangeTest, TheFilesOwnOverridesWin) {
   EXPECT_EQ(policy().price_floors(0).price(), 1);
 }
 
-TEST_F(ChangeTest, ADrainGoesWithItsHostButAPinDoesNotGoWithItsDepth) {
+TEST_F(ChangeTest, APinDoesNotGoWithItsDepth) {
   SetOverrides();
   wire::Policy file = SamplePolicy();
-  file.mutable_cells(2)->mutable_pools(0)->set_count(9);
-  ASSERT_TRUE(Submit(Apply(file)).ok());
-  EXPECT_THAT(policy().drained(), ElementsAre("west-1"));
   file.mutable_depths(1)->set_name("wider");
   EXPECT_EQ(Submit(Apply(file)).status().message(), R"(pinned_depth: there is no depth "wide")");
 }

@@ -104,5 +104,20 @@ TEST_F(ShortfallTest, CountsOnlyTheHostsThatRun) {
   EXPECT_NEAR(Shortfalls(state_, policy_, running_).at(0).room, 450, 1);
 }
 
+TEST_F(ShortfallTest, CountsOnlyTheHostsThatAProductsDeadlineReaches) {
+  policy_.set_deadline_ms(400);
+  *policy_.add_products() = SampleProduct();
+  *state_.mutable_policy() = policy_;
+  for (wire::Plan::Region& region : *state_.mutable_plan()->mutable_regions()) region.set_demand(100);
+  policy_.add_drained("east");
+  const std::map<std::string, double> mix = {{"default", 150}, {"ads", 50}};
+  const std::vector<Shortfall> found = Shortfalls(state_, policy_, running_, {}, mix);
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_THAT(FormatShortfall(found[0]),
+              testing::HasSubstr("25 arrive there with a deadline of 40 ms or less. About 100%"));
+  EXPECT_THAT(Shortfalls(state_, policy_, running_, {{"east/default", 100}, {"west/ads", 50}}, mix),
+              testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tariff

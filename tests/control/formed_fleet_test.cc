@@ -164,6 +164,20 @@ TEST_F(FormedFleet, ADrainEndsWithItsHost) {
   EXPECT_THAT(drains.Find(now_, *snapshot_, reports_), ElementsAre("west/old/b"));
 }
 
+TEST_F(FormedFleet, TheDrainOfANumberOrALabelThatCellsNoLongerListEnds) {
+  *policy_.mutable_cells() = SamplePolicy().cells();
+  for (wire::Policy::Region& region : *policy_.mutable_regions()) region.clear_hosts();
+  for (const char* name : {"west/old/5", "west/old/7", "west-0", "west-9"}) policy_.add_drained(name);
+  Apply();
+  EndedDrains drains;
+  for (const Time end = now_ + EndedDrains::kAbsence; now_ < end; now_ += 1s) {
+    Report("west-1", "a");
+    Report("east-1", "a");
+    ASSERT_THAT(drains.Find(now_, *snapshot_, reports_), ElementsAre());
+  }
+  EXPECT_THAT(drains.Find(now_, *snapshot_, reports_), ElementsAre("west/old/7", "west-9"));
+}
+
 TEST_F(FormedFleet, OnlyASilentRegionsFloorIsFreed) {
   Report("west-1", "abc");
   Report("east-1", "a");

@@ -1,35 +1,46 @@
 // Timed caps, where a machine's time of day is wrong.
-#include <gtest/gtest-spi.h>
+#include <map>
+#include <memory>
+#include <random>
 
 #include "control/small_fleet.h"
 
 namespace tariff {
 namespace {
 
-// In seconds. The true time of day stands still.
+// In seconds. The true time of day is noon as the simulation starts.
 constexpr int64_t kNoon = 1'900'000'000;
 constexpr int64_t kHour = 3600;
 
 class WallClocks : public SmallFleet {
  protected:
-  using Errors = std::map<std::string, int64_t>;
+  struct Clocks {
+    lab::sim::Simulation* run = nullptr;
+    // Of coordinators' clocks, by name.
+    std::map<std::string, int64_t> errors;
+  };
 
-  explicit WallClocks(const std::shared_ptr<Errors>& errors = std::make_shared<Errors>())
-      : SmallFleet("", WithClocks(errors)), errors_(errors) {}
+  explicit WallClocks(const std::shared_ptr<Clocks>& clocks = std::make_shared<Clocks>())
+      : SmallFleet("", WithClocks(clocks)), clocks_(clocks) {
+    clocks_->run = &run_;
+    RunFor(1s);
+  }
 
-  static lab::sim::Options WithClocks(const std::shared_ptr<Errors>& errors) {
+  static lab::sim::Options WithClocks(const std::shared_ptr<Clocks>& clocks) {
     lab::sim::Options options = Options();
-    options.parts.coordinator = [errors](CoordinatorConfig config, Network& network, Store& store) {
-      config.unix_ms = [errors, name = config.name] {
-        return 1000 * (kNoon + (errors->contains(name) ? errors->at(name) : 0));
+    options.parts.coordinator = [clocks](CoordinatorConfig config, Network& network, Store& store) {
+      config.unix_ms = [clocks, name = config.name] {
+        return 1000 * (kNoon + clocks->errors[name]) +
+               (clocks->run != nullptr ? clocks->run->now() / 1ms : 0);
       };
       return MakeCoordinator(std::move(config), network, store);
     };
     return options;
   }
 
-  wire::AdminResponse SetCap(int64_t senders_time, int64_t start, int64_t end) {
+  wire::AdminResponse SetCap(int64_t senders_time, int64_t start, int64_t end, int64_t length = 0) {
     wire::AdminRequest request;
+    request.mutable_change()->set_cap_seconds(length);
     request.mutable_change()->set_unix_ms(1000 * senders_time);
     wire::Policy::PowerCap& cap = *request.mutable_change()->mutable_set_cap();
     cap.set_name("heat");
@@ -43,8 +54,9 @@ class WallClocks : public SmallFleet {
     return store().newest()->policy().power_caps();
   }
 
-  // Of coordinators' clocks, by name.
-  std::shared_ptr<Errors> errors_;
+  int64_t TrueTime() { return kNoon + run_.now() / 1s; }
+
+  std::shared_ptr<Clocks> clocks_;
 };
 
 TEST_F(WallClocks, AChangeFromAClockThatIsAheadBeginsNoCap) {
@@ -60,14 +72,36 @@ TEST_F(WallClocks, ACapThatOnlyItsSenderThinksUnfinishedIsRejected) {
   EXPECT_THAT(SetCap(kNoon - 2 * kHour, 0, kNoon - kHour).DebugString(), testing::HasSubstr("has passed"));
 }
 
-using KnownBugOfWallClocks = WallClocks;
-
-TEST_F(KnownBugOfWallClocks, APlannerWhoseClockIsAheadEndsACap) {
+TEST_F(WallClocks, APlannerWhoseClockIsAheadEndsNoCap) {
   ASSERT_TRUE(SetCap(kNoon, 0, kNoon + kHour).has_changed());
   ASSERT_EQ(StoredCaps().size(), 1);
-  (*errors_)[store().newest()->plan().planner()] = 2 * kHour;
-  const int caps = StoredCaps().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(caps, 1), "caps");
+  clocks_->errors[store().newest()->plan().planner()] = 2 * kHour;
+  EXPECT_EQ(StoredCaps().size(), 1);
+}
+
+class OneWrongClock : public WallClocks, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, OneWrongClock, testing::Range(0, 6));
+
+// The operator's clock is wrong too, and coordinators restart meanwhile.
+TEST_P(OneWrongClock, NeitherBeginsNorEndsACap) {
+  std::mt19937 random(GetParam());
+  const auto error = [&] { return static_cast<int64_t>(60 + random() % (12 * kHour)); };
+  const int64_t sign = GetParam() % 2 == 0 ? 1 : -1;
+  clocks_->errors[store().newest()->plan().planner()] = sign * error();
+  RunFor(1s);
+  const bool waits = GetParam() % 3 != 0;
+  const int64_t start = TrueTime() + (waits ? 10 : 0);
+  const int64_t end = start + 10;
+  ASSERT_TRUE(SetCap(TrueTime() + sign * error(), waits ? start : 0, 0, end - start).has_changed());
+  for (; TrueTime() < end; RunFor(1s)) {
+    const auto caps = store().newest()->policy().power_caps();
+    ASSERT_EQ(caps.size(), 1) << end - TrueTime() << " s before its end";
+    const bool begun = caps.at(0).start() == 0;
+    ASSERT_TRUE(begun ? TrueTime() >= start - 3 : TrueTime() < start) << TrueTime() - start;
+    if (TrueTime() % 5 == 0 && TrueTime() > start) Restart({coordinators_[random() % coordinators_.size()]});
+  }
+  RunFor(3s);
+  EXPECT_THAT(StoredCaps(), testing::IsEmpty());
 }
 
 }  // namespace

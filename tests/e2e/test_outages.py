@@ -31,3 +31,9 @@ def test_a_forecast_outage_is_rejected_unless_forced(make_fleet):
     assert not failures(rows) and ask(fleet, "policy", "show") == before
     fleet.tariff("policy", "apply", hasty, "--force")
     assert ask(fleet, "policy", "show")["policy"]["deadline_ms"] == 3
+
+
+def test_a_cap_that_begins_later_draws_a_warning(make_fleet):
+    fleet = make_fleet(SCENARIO)
+    dry_run = ("cap", "set", "night", 0.01, "--lanes", "--from", "2999-01-01T00:00:00Z", "--dry-run")
+    wait_for(lambda: "will be refused" in fleet.tariff(*dry_run).stderr, "a warning")

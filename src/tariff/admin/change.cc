@@ -2,14 +2,15 @@
 
 #include <algorithm>
 
-#include "absl/container/flat_hash_set.h"
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "tariff/admin/budgets.h"
 #include "tariff/admin/diff.h"
+#include "tariff/admin/drains.h"
 #include "tariff/admin/power_caps.h"
 #include "tariff/admin/product_change.h"
+#include "tariff/admin/releases.h"
 #include "tariff/admin/stage_change.h"
 #include "tariff/policy/floors.h"
 #include "tariff/policy/named.h"
@@ -32,23 +33,6 @@ absl::Status Unknown(const char* kind, const std::string& name) {
   return absl::InvalidArgumentError(absl::StrCat("there is no ", kind, " ", Quote(name)));
 }
 
-absl::Status CheckPlaces(const Policy& policy, const Names& names) {
-  const std::vector<std::string> found = KnownPlaces(policy, {names.begin(), names.end()});
-  const absl::flat_hash_set<std::string> known(found.begin(), found.end());
-  for (const std::string& name : names) {
-    if (known.contains(name)) continue;
-    const auto has_hosts = [](const Policy::Cell& cell) { return !cell.pools().empty(); };
-    const auto example = std::ranges::find_if(policy.cells(), has_hosts);
-    if (example == policy.cells().end()) return Unknown("region, cell or host", name);
-    const Policy::Cell& cell = *example;
-    return absl::InvalidArgumentError(absl::StrCat(
-        "there is no region, cell or host ", Quote(name), "; give names such as ", cell.region(), ", ",
-        cell.name(), " or ", HostName(cell.region(), cell.pools(0).hardware(), cell.pools(0).first()),
-        ", with spaces between them"));
-  }
-  return absl::OkStatus();
-}
-
 template <class List, class Predicate>
 void EraseIf(List& list, const Predicate& unwanted) {
   list.erase(std::remove_if(list.begin(), list.end(), unwanted), list.end());
@@ -59,41 +43,14 @@ bool Covers(const Policy& policy, const Policy::PriceFloor& floor) {
          (floor.hardware().empty() || Named(policy.classes(), floor.hardware()) != nullptr);
 }
 
-// Returns the names that were not drained before.
-std::vector<std::string> Drain(std::vector<std::string> names, Policy& policy) {
-  absl::flat_hash_set<std::string> drained(policy.drained().begin(), policy.drained().end());
-  std::erase_if(names, [&](const std::string& name) { return !drained.insert(name).second; });
-  for (const std::string& name : names) policy.add_drained(name);
-  return names;
-}
-
-// A drain or a floor goes only with the thing that it refers to.
-void KeepOverrides(const Policy& old, Policy& policy, Names& kept) {
+// A floor goes only with the thing that it refers to.
+void KeepFloors(const Policy& old, Policy& policy, Names& kept) {
   for (const auto& floor : old.price_floors()) {
     if (!Covers(policy, floor) || std::ranges::count(policy.price_floors(), FloorKey(floor), FloorKey) > 0)
       continue;
     *policy.add_price_floors() = floor;
     kept.Add("the price floor on " + FloorKey(floor));
   }
-  for (const std::string& name :
-       Drain(KnownPlaces(policy, {old.drained().begin(), old.drained().end()}), policy)) {
-    if (static_cast<size_t>(kept.size()) < kMaxReported) kept.Add("the drain of " + name);
-  }
-}
-
-// As far as the policy tells. Only the running fleet knows the hosts that no cell lists.
-bool HasOpenHost(const Policy& policy) {
-  if (policy.cells().empty()) return true;
-  const absl::flat_hash_set<std::string> drained(policy.drained().begin(), policy.drained().end());
-  for (const auto& cell : policy.cells()) {
-    if (drained.contains(cell.name()) || drained.contains(cell.region())) continue;
-    for (const auto& pool : cell.pools()) {
-      for (uint32_t place = 0; place < pool.count(); ++place) {
-        if (!drained.contains(HostName(cell.region(), pool.hardware(), pool.first() + place))) return true;
-      }
-    }
-  }
-  return false;
 }
 
 absl::Status SetFloor(const Policy::PriceFloor& floor, Policy& policy) {
@@ -104,34 +61,45 @@ absl::Status SetFloor(const Policy::PriceFloor& floor, Policy& policy) {
   return absl::OkStatus();
 }
 
-absl::Status Undrain(const Names& names, Policy& policy) {
-  if (absl::Status known = CheckPlaces(policy, names); !known.ok()) return known;
-  const absl::flat_hash_set<std::string> undrained(names.begin(), names.end());
-  EraseIf(*policy.mutable_drained(), [&](const std::string& name) { return undrained.contains(name); });
+void Elapse(const Request::Elapse& due, Policy& policy) {
+  const auto among = [](const Names& names, const std::string& name) {
+    return std::ranges::count(names, name) > 0;
+  };
+  for (Policy::PowerCap& cap : *policy.mutable_power_caps()) {
+    if (among(due.begun_caps(), cap.name())) cap.clear_start();
+  }
+  EraseIf(*policy.mutable_power_caps(), [&](const auto& cap) { return among(due.ended_caps(), cap.name()); });
+  EraseIf(*policy.mutable_drained(), [&](const auto& name) { return among(due.ended_drains(), name); });
+}
+
+absl::Status Apply(const Request& request, const Policy& old, Policy& policy, Names& kept) {
+  policy = request.apply().policy();
+  if (absl::Status valid = ValidatePolicy(policy, Extent::kPart); !valid.ok()) return valid;
+  AdvancePowerCaps(request.time(), policy);
+  if (!request.apply().exact()) {
+    KeepProducts(old, policy, kept);
+    KeepFloors(old, policy, kept);
+  }
+  if (absl::Status known = ApplyDrains(request, old, policy, kept); !known.ok()) return known;
+  if (!request.apply().exact()) {
+    KeepPowerCaps(old, policy, kept);
+    for (std::string& cut : KeepCuts(old, policy)) kept.Add(std::move(cut));
+  }
   return absl::OkStatus();
 }
 
 absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& policy, Names& kept) {
   switch (request.edit_case()) {
     case Request::kApply:
-      policy = request.apply().policy();
-      if (absl::Status valid = ValidatePolicy(policy, Extent::kPart); !valid.ok()) return valid;
-      if (request.apply().exact()) return absl::OkStatus();
-      KeepProducts(old, policy, kept);
-      KeepOverrides(old, policy, kept);
-      KeepPowerCaps(old, policy, kept);
-      for (std::string& cut : KeepCuts(old, policy)) kept.Add(std::move(cut));
-      return absl::OkStatus();
+      return Apply(request, old, policy, kept);
     case Request::kBudget:
       return SetBudget(request.budget(), policy) ? absl::OkStatus()
                                                  : Unknown("region", request.budget().region());
     case Request::kFloor:
       return SetFloor(request.floor(), policy);
     case Request::kDrain:
-      Drain({request.drain().names().begin(), request.drain().names().end()}, policy);
-      return CheckPlaces(policy, request.drain().names());
     case Request::kUndrain:
-      return Undrain(request.undrain().names(), policy);
+      return EditDrains(request, policy);
     case Request::kDisabled:
     case Request::kPin:
     case Request::kFreeze:
@@ -141,12 +109,14 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
     case Request::kSetCap:
     case Request::kRemoveCap:
       return EditPowerCaps(request, policy);
+    case Request::kElapse:
+      Elapse(request.elapse(), policy);
+      return absl::OkStatus();
     case Request::kRetire:
       return absl::OkStatus();
     case Request::kStage:
     case Request::kMoveStage:
       return absl::InvalidArgumentError("a staged change cannot hold another");
-    case Request::kElapse:
     case Request::EDIT_NOT_SET:
       break;
   }
@@ -157,15 +127,22 @@ absl::Status EditWithRollouts(const Request& request, const Policy& old, Policy&
   if (request.has_move_stage()) return MoveStage(request, policy);
   if (!request.has_stage()) {
     absl::Status edited = EditUnchecked(request, old, policy, kept);
-    if (edited.ok()) CarryRollouts(old, policy);
+    if (edited.ok()) CarryRollouts(request, old, policy);
     return edited;
   }
   Policy wanted = old;
   absl::Status status;
-  if (request.stage().has_change()) status = EditUnchecked(request.stage().change(), old, wanted, kept);
-  if (status.ok()) CarryRollouts(old, wanted);
+  Request staged = request.stage().change();
+  *staged.mutable_time() = request.time();
+  if (request.stage().has_change()) status = EditUnchecked(staged, old, wanted, kept);
+  if (status.ok()) CarryRollouts(request, old, wanted);
   if (status.ok()) status = ValidatePolicy(wanted);
   return status.ok() ? StartStage(request, wanted, policy) : status;
+}
+
+// That of the last change that did not come by the clock.
+uint64_t DecidedVersion(const wire::Change& last) {
+  return last.kind() == wire::Change::ELAPSE ? last.decided_version() : last.version();
 }
 
 absl::Status CheckRequest(const wire::State& current, const Request& request) {
@@ -175,18 +152,21 @@ absl::Status CheckRequest(const wire::State& current, const Request& request) {
     return absl::InvalidArgumentError(
         absl::StrCat("a reason is one line of at most ", kMaxReasonLength, " bytes"));
   }
-  if (request.sent_after() != 0 && request.sent_after() < last.forgotten_version()) {
-    return absl::UnknownError(
-        "too many changes came between the attempts to tell whether this one is among them");
-  }
+  if (absl::Status known = CheckSenderKnows(request); !known.ok()) return known;
+  // A copy of a rejected request is told the cause again.
+  if (absl::Status based = CheckBase(current, request); !based.ok() && !IsRejected(current, request))
+    return based;
   if (request.has_if_version() && request.if_version() > current.version()) {
     return absl::FailedPreconditionError(
         absl::StrCat("there is no version ", request.if_version(), "; the newest is ", current.version()));
   }
-  if (request.has_if_version() && request.if_version() < last.version()) {
+  if (const uint64_t decided = DecidedVersion(last);
+      request.has_if_version() && request.if_version() < decided) {
     return absl::FailedPreconditionError(
-        absl::StrCat("the policy has changed since version ", request.if_version(), ": ", last.author(),
-                     " made version ", last.version(), " (", last.summary(), ")"));
+        absl::StrCat("the policy has changed since version ", request.if_version(), ": ",
+                     decided == last.version()
+                         ? absl::StrCat(last.author(), " made version ", decided, " (", last.summary(), ")")
+                         : absl::StrCat("see version ", decided, " in `tariff policy history`")));
   }
   if (request.has_if_product() && request.if_product() != TableDigest(current.policy(), request.product())) {
     return absl::FailedPreconditionError(
@@ -199,7 +179,7 @@ absl::Status CheckRequest(const wire::State& current, const Request& request) {
 absl::Status CheckBudgets(const Request& request, const wire::State& current) {
   if (!request.has_apply() || request.apply().exact() || request.has_if_version()) return absl::OkStatus();
   std::optional<std::string> raise = FindRaise(current.policy(), request.apply().policy());
-  if (const auto cap = ChangedPowerCap(request.unix_ms(), current.policy(), request.apply().policy()))
+  if (const auto cap = ChangedPowerCap(request.time(), current.policy(), request.apply().policy()))
     raise = "change the cap " + *cap;
   if (!raise) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat(
@@ -223,14 +203,18 @@ absl::Status ListFreedFloors(const Request& request, const wire::State& current,
   return absl::OkStatus();
 }
 
-void Remember(uint64_t id, uint64_t version, wire::Change& change) {
-  if (id == 0) return;
-  change.add_recent_ids(id);
-  change.add_recent_versions(version);
-  if (change.recent_versions_size() <= kRememberedChanges) return;
-  change.set_forgotten_version(change.recent_versions(0));
-  change.mutable_recent_ids()->erase(change.recent_ids().begin());
-  change.mutable_recent_versions()->erase(change.recent_versions().begin());
+// Makes `change` the entry of `version`, but for its summary and its products.
+void Enter(const Request& request, const std::string& author, uint64_t version, wire::Change& change) {
+  change.set_decided_version(request.has_elapse() ? DecidedVersion(change) : 0);
+  change.set_kind(request.has_elapse()   ? wire::Change::ELAPSE
+                  : request.has_retire() ? wire::Change::RETIRE
+                                         : wire::Change::EDIT);
+  change.set_previous_version(change.version());
+  change.set_version(version);
+  change.set_author(author);
+  change.set_unix_ms(request.unix_ms());
+  change.clear_former_unix_ms();
+  change.set_reason(request.reason());
 }
 
 }  // namespace
@@ -242,10 +226,9 @@ absl::StatusOr<wire::ChangeResult> Edit(const Request& request, Policy& policy) 
   if (status.ok()) status = ValidatePolicy(next);
   if (const auto fault = status.ok() ? FindEmptyBudget(next, &policy) : std::nullopt)
     status = absl::InvalidArgumentError(fault->Text());
-  if (status.ok() && HasOpenHost(policy) && !HasOpenHost(next))
+  if (status.ok() && ListsOpenHost(policy) && !ListsOpenHost(next))
     status = absl::InvalidArgumentError("no host would be left to serve");
   if (!status.ok()) return status;
-  BeginPowerCaps(request.unix_ms(), next);
   for (wire::Difference& difference : Diff(policy, next))
     result.mutable_differences()->Add(std::move(difference));
   policy = std::move(next);
@@ -255,9 +238,8 @@ absl::StatusOr<wire::ChangeResult> Edit(const Request& request, Policy& policy) 
 absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request, const std::string& author) {
   Proposal proposal{.policy = std::nullopt, .change = current.state().change(), .result = {}};
   wire::Change& change = proposal.change;
-  for (int index = 0; index < std::min(change.recent_ids_size(), change.recent_versions_size()); ++index) {
-    if (change.recent_ids(index) != request.id()) continue;
-    proposal.result.set_version(change.recent_versions(index));
+  if (const std::optional<uint64_t> stored = FindReceipt(current.state(), request)) {
+    proposal.result.set_version(*stored);
     return proposal;
   }
   if (absl::Status allowed = CheckRequest(current.state(), request); !allowed.ok()) return allowed;
@@ -280,19 +262,14 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   const bool idle = (request.has_apply() || request.has_apply_product()) && request.id() != 0 &&
                     result->differences().empty() && said;
   if (!idle) {
-    change.set_previous_version(change.version());
-    change.set_version(version);
-    change.set_author(author);
+    Enter(request, author, version, change);
     change.set_summary(Summarize({result->differences().begin(), result->differences().end()}));
     if (result->differences().empty() && SetsModel(request, *result))
       absl::StrAppend(change.mutable_summary(), " to ", kFrozenModelPath);
-    change.set_unix_ms(request.unix_ms());
-    change.clear_former_unix_ms();
-    change.set_reason(request.reason());
     const std::vector<std::string> products = ChangedProducts(current.policy(), *proposal.policy);
     change.mutable_products()->Assign(products.begin(), products.end());
   }
-  Remember(request.id(), version, change);
+  AddReceipt(request.id(), version, change);
 
   proposal.result = *std::move(result);
   proposal.result.set_version(version);
@@ -300,16 +277,6 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   if (static_cast<size_t>(differences.size()) > kMaxReported)
     differences.erase(differences.begin() + kMaxReported, differences.end());
   return proposal;
-}
-
-bool IsRejected(const wire::State& state, const Request& request) {
-  return std::ranges::count(state.change().recent_ids(), ~request.id()) > 0;
-}
-
-wire::State WithRejection(wire::State state, const Request& request) {
-  state.set_version(state.version() + 1);
-  Remember(~request.id(), state.version(), *state.mutable_change());
-  return state;
 }
 
 bool IsPlan(const wire::State& state) {

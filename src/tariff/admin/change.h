@@ -5,13 +5,14 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "tariff/admin/receipts.h"
 #include "tariff/policy/snapshot.h"
 #include "tariff/wire/admin.pb.h"
 
 namespace tariff {
 
-// How many of the latest changes a version remembers the ids of.
-inline constexpr int kRememberedChanges = 64;
+// The author of the changes that no operator made. No certificate can have this name.
+inline constexpr char kPlannerAuthor[] = "(planner)";
 
 // The summary of a freeze names it, even if that made no difference.
 inline constexpr char kFrozenModelPath[] = "learning.frozen_model";
@@ -28,14 +29,9 @@ struct Proposal {
 
 // `current` comes from a linearizable read, and `author` from an operator's certificate. Fails with
 // InvalidArgument if the outcome is no valid policy, FailedPrecondition if `if_version` is out of date, and
-// Unknown if this is a retry of a change that may have been stored too long ago to tell.
+// as `CheckBase` does.
 absl::StatusOr<Proposal> Propose(const Snapshot& current, const wire::ChangeRequest& request,
                                  const std::string& author);
-
-// The next version, which only adds a receipt for the request's rejection: the complement of its id.
-// `Propose` then fails for every copy of it, whatever the policy comes to allow.
-wire::State WithRejection(wire::State state, const wire::ChangeRequest& request);
-bool IsRejected(const wire::State& state, const wire::ChangeRequest& request);
 
 // Makes the request's edit and validates the outcome. Returns what it changed and kept, without a version.
 absl::StatusOr<wire::ChangeResult> Edit(const wire::ChangeRequest& request, wire::Policy& policy);
@@ -47,7 +43,7 @@ bool SetsModel(const wire::ChangeRequest& request, const wire::ChangeResult& res
 // Whether no operator's request made this version, not even one that made no difference.
 bool IsPlan(const wire::State& state);
 
-// Removes the drains, the floors and the pin.
+// Removes the drains, the floors, the caps and the pin.
 void ClearOverrides(wire::Policy& policy);
 
 }  // namespace tariff

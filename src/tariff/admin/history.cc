@@ -42,10 +42,6 @@ absl::StatusOr<std::optional<wire::Change>> NextAbove(const HistoryReader& read,
   }
 }
 
-std::string Named(const wire::Change& change) {
-  return absl::StrCat("version ", change.version(), " (", change.summary(), ")");
-}
-
 // `newest` lists the latest changes, also those that the history has lost.
 bool FollowsDirectly(const Entry& earlier, const Entry& later, const wire::Change& newest) {
   if (later.change().previous_version() != 0)
@@ -55,14 +51,6 @@ bool FollowsDirectly(const Entry& earlier, const Entry& later, const wire::Chang
   };
   return std::ranges::none_of(newest.recent_versions(), between) &&
          Diff(earlier.policy(), later.policy()).empty();
-}
-
-// A cap began or ended by the clock, which no rollback can undo.
-bool IsTimed(const wire::Change& change, const std::vector<wire::Difference>& differences) {
-  return change.author() == kPlannerAuthor &&
-         std::ranges::all_of(differences, [](const wire::Difference& difference) {
-           return difference.path().starts_with("caps.");
-         });
 }
 
 }  // namespace
@@ -76,38 +64,22 @@ absl::StatusOr<Entry> FindPolicyAt(const HistoryReader& read, Version version) {
   if (!next || next->previous_version() == entry->change().version()) return entry;
   return absl::NotFoundError(
       absl::StrCat("the policy of version ", Number(version), " is not known: the history has a gap between ",
-                   Named(entry->change()), " and ", Named(*next), "; give one of those"));
+                   NameChange(entry->change()), " and ", NameChange(*next), "; give one of those"));
 }
 
-absl::StatusOr<Entry> FindPolicyBefore(const HistoryReader& read, const wire::State& current) {
-  Entry undone;
-  *undone.mutable_change() = current.change();
-  *undone.mutable_policy() = current.policy();
-  // The planner's clock has passed this Unix time.
-  int64_t ended = 0;
-  // A command given twice, a file that a job applies every hour, or a restore must not hide the change
-  // before.
-  while (undone.change().version() > 1) {
-    absl::StatusOr<Entry> earlier = AtOrBelow(read, undone.change().version() - 1);
-    if (!earlier.ok() && !absl::IsNotFound(earlier.status())) return earlier.status();
-    if (!earlier.ok() || !FollowsDirectly(*earlier, undone, current.change())) {
-      return absl::NotFoundError(absl::StrCat("the history lacks what came just before ",
-                                              Named(undone.change()),
-                                              "; give a version from `tariff policy history`"));
-    }
-    const std::vector<wire::Difference> differences = Diff(earlier->policy(), undone.policy());
-    auto& caps = *earlier->mutable_policy()->mutable_power_caps();
-    if (!differences.empty() && !IsTimed(undone.change(), differences)) {
-      const auto is_over = [&](const wire::Policy::PowerCap& cap) {
-        return cap.end() != 0 && cap.end() <= ended;
-      };
-      caps.erase(std::remove_if(caps.begin(), caps.end(), is_over), caps.end());
-      return earlier;
-    }
-    if (!differences.empty()) ended = std::max(ended, undone.change().unix_ms() / 1000);
-    undone = *std::move(earlier);
-  }
-  return absl::NotFoundError("the first policy has no change to undo");
+absl::StatusOr<Entry> FindEntryBefore(const HistoryReader& read, const wire::State& current,
+                                      const Entry& later) {
+  if (later.change().version() <= 1) return absl::NotFoundError("the first policy has no change to undo");
+  absl::StatusOr<Entry> earlier = AtOrBelow(read, later.change().version() - 1);
+  if (!earlier.ok() && !absl::IsNotFound(earlier.status())) return earlier;
+  if (earlier.ok() && FollowsDirectly(*earlier, later, current.change())) return earlier;
+  return absl::NotFoundError(absl::StrCat("the history lacks what came just before ",
+                                          NameChange(later.change()),
+                                          "; give a version from `tariff policy history`"));
+}
+
+std::string NameChange(const wire::Change& change) {
+  return absl::StrCat("version ", change.version(), " (", change.summary(), ")");
 }
 
 absl::StatusOr<wire::ChangeHistory> ProductHistory(const HistoryReader& read,

@@ -11,17 +11,18 @@
 // missing. These fail with NotFound sooner than take one policy for another.
 namespace tariff {
 
-// The author of the changes that no operator made. No certificate can have this name.
-inline constexpr char kPlannerAuthor[] = "(planner)";
-
 using HistoryReader = std::function<absl::StatusOr<wire::ChangeHistory>(const wire::AdminRequest::History&)>;
 
 // The policy that `version` held, with the change that made it.
 absl::StatusOr<wire::ChangeHistory::Entry> FindPolicyAt(const HistoryReader& read, Version version);
 
-// The policy before the last change in `current` that made a difference.
-absl::StatusOr<wire::ChangeHistory::Entry> FindPolicyBefore(const HistoryReader& read,
-                                                            const wire::State& current);
+// The entry just before `later`, which is in the history of `current`.
+absl::StatusOr<wire::ChangeHistory::Entry> FindEntryBefore(const HistoryReader& read,
+                                                           const wire::State& current,
+                                                           const wire::ChangeHistory::Entry& later);
+
+// "version 41 (+ drained.east = true)"
+std::string NameChange(const wire::Change& change);
 
 // Those of the changes that `query` asks for which touched one product, without their policies.
 absl::StatusOr<wire::ChangeHistory> ProductHistory(const HistoryReader& read,

@@ -7,6 +7,7 @@
 namespace tariff {
 
 absl::Status MayAsk(const Credential& caller, const wire::AdminRequest& request) {
+  if (request.change().has_elapse()) return absl::PermissionDeniedError("only the planner says what is due");
   if (caller.kind == Credential::Kind::kOperator) return absl::OkStatus();
   if (caller.kind != Credential::Kind::kTeam)
     return absl::PermissionDeniedError("only an operator's certificate may ask this");

@@ -1,5 +1,8 @@
 #include "tariff/admin/power_caps.h"
 
+#include <algorithm>
+
+#include "absl/time/time.h"
 #include "tariff/admin/figures.h"
 #include "tariff/admin/text.h"
 #include "tariff/policy/budgets.h"
@@ -14,8 +17,29 @@ using Policy = wire::Policy;
 // A second to reach every host, one for the meters' window, and one to spare.
 constexpr int64_t kLeadSeconds = 3;
 
-bool Begins(int64_t unix_ms, const Policy::PowerCap& cap) {
-  return cap.start() != 0 && cap.start() - kLeadSeconds <= unix_ms / 1000;
+bool Begins(const wire::FleetTime& time, const Policy::PowerCap& cap) {
+  return cap.start() != 0 && cap.start() <= time.reached_ms() / 1000 + kLeadSeconds;
+}
+
+bool Ends(const wire::FleetTime& time, const Policy::PowerCap& cap) {
+  return cap.end() > 0 && cap.end() <= time.passed_ms() / 1000;
+}
+
+// The cap of a `set_cap`, as it is to be stored.
+absl::StatusOr<Policy::PowerCap> Timed(const wire::ChangeRequest& request) {
+  Policy::PowerCap cap = request.set_cap();
+  const wire::FleetTime& time = request.time();
+  if (request.cap_seconds() != 0) {
+    if (cap.start() == 0 && time.latest_ms() == 0)
+      return absl::UnavailableError("the coordinator has yet to hear the clocks of half of the others");
+    // Rounded up, so that it lasts no less than was asked. Validation rejects a time that is out of range.
+    const int64_t start = cap.start() != 0 ? cap.start() : (time.latest_ms() + 999) / 1000;
+    cap.set_end(absl::ToUnixSeconds(absl::FromUnixSeconds(start) + absl::Seconds(request.cap_seconds())));
+  }
+  if (Ends(time, cap))
+    return absl::InvalidArgumentError(absl::StrCat("its end, ", FormatTime(cap.end()), ", has passed"));
+  if (cap.start() > 0 && Begins(time, cap) && (cap.end() == 0 || cap.start() < cap.end())) cap.clear_start();
+  return cap;
 }
 
 double Own(const Policy& policy, const Policy::PowerCap& cap, const LaneTotals& totals) {
@@ -38,10 +62,10 @@ absl::Status EditPowerCaps(const wire::ChangeRequest& request, Policy& policy) {
     if (old == caps.end())
       return absl::InvalidArgumentError("there is no cap " + Quote(request.remove_cap()));
     caps.erase(old);
-  } else if (cap.end() != 0 && cap.end() <= request.unix_ms() / 1000) {
-    return absl::InvalidArgumentError(absl::StrCat("its end, ", FormatTime(cap.end()), ", has passed"));
   } else {
-    (old == caps.end() ? *caps.Add() : *old) = cap;
+    const absl::StatusOr<Policy::PowerCap> timed = Timed(request);
+    if (!timed.ok()) return timed.status();
+    (old == caps.end() ? *caps.Add() : *old) = *timed;
   }
   return absl::OkStatus();
 }
@@ -58,21 +82,36 @@ void KeepPowerCaps(const Policy& old, Policy& policy, google::protobuf::Repeated
     if (was == nullptr || !cap.has_share() || cap.share() != was->share() || cap.region() != was->region())
       continue;
     const double lanes = LanesOf(old, *was);
-    if (cap.share() >= old.host_budget() || lanes == 0 || LanesOf(policy, cap) <= lanes) continue;
+    if (cap.share() >= 1 || lanes == 0 || LanesOf(policy, cap) <= lanes) continue;
     cap.set_lanes(lanes);
     kept.Add(absl::StrCat("the cap ", cap.name(), " at ", lanes, " lanes; `tariff cap set` changes it"));
   }
 }
 
-void BeginPowerCaps(int64_t unix_ms, Policy& policy) {
-  for (Policy::PowerCap& cap : *policy.mutable_power_caps()) {
-    if (Begins(unix_ms, cap)) cap.clear_start();
+void AdvancePowerCaps(const wire::FleetTime& time, Policy& policy) {
+  auto& caps = *policy.mutable_power_caps();
+  caps.erase(std::remove_if(caps.begin(), caps.end(), [&](const auto& cap) { return Ends(time, cap); }),
+             caps.end());
+  for (Policy::PowerCap& cap : caps) {
+    if (Begins(time, cap)) cap.clear_start();
   }
 }
 
-std::optional<std::string> ChangedPowerCap(int64_t unix_ms, Policy old, Policy policy) {
-  BeginPowerCaps(unix_ms, old);
-  BeginPowerCaps(unix_ms, policy);
+wire::ChangeRequest::Elapse DuePowerCaps(const wire::FleetTime& time, const Policy& policy) {
+  wire::ChangeRequest::Elapse due;
+  for (const Policy::PowerCap& cap : policy.power_caps()) {
+    if (Ends(time, cap)) {
+      due.add_ended_caps(cap.name());
+    } else if (Begins(time, cap)) {
+      due.add_begun_caps(cap.name());
+    }
+  }
+  return due;
+}
+
+std::optional<std::string> ChangedPowerCap(const wire::FleetTime& time, Policy old, Policy policy) {
+  AdvancePowerCaps(time, old);
+  AdvancePowerCaps(time, policy);
   for (const Policy::PowerCap& cap : policy.power_caps()) {
     const Policy::PowerCap* was = Named(old.power_caps(), cap.name());
     if (was != nullptr && was->SerializeAsString() != cap.SerializeAsString()) return cap.name();
@@ -80,26 +119,12 @@ std::optional<std::string> ChangedPowerCap(int64_t unix_ms, Policy old, Policy p
   return std::nullopt;
 }
 
-std::optional<wire::ChangeRequest> DuePowerCap(int64_t unix_ms, const wire::State& state) {
-  const auto ends = [&](const Policy::PowerCap& cap) {
-    return cap.end() != 0 && cap.end() <= unix_ms / 1000;
-  };
-  const auto begins = [&](const Policy::PowerCap& cap) { return Begins(unix_ms, cap) && !ends(cap); };
-  const auto& caps = state.policy().power_caps();
-  wire::ChangeRequest request;
-  if (const auto first = std::ranges::find_if(caps, begins); first != caps.end()) {
-    *request.mutable_set_cap() = *first;
-    request.set_reason(first->name() + " begins");
-  } else if (const auto over = std::ranges::find_if(caps, ends); over != caps.end()) {
-    request.set_remove_cap(over->name());
-    request.set_reason(over->name() + " has ended");
-  } else {
-    return std::nullopt;
+Policy WithNewCapsBegun(const Policy& old, Policy policy) {
+  for (Policy::PowerCap& cap : *policy.mutable_power_caps()) {
+    const Policy::PowerCap* was = Named(old.power_caps(), cap.name());
+    if (was == nullptr || was->SerializeAsString() != cap.SerializeAsString()) cap.clear_start();
   }
-  // An operator may be moving it just now.
-  request.set_if_version(state.change().version());
-  request.set_unix_ms(unix_ms);
-  return request;
+  return policy;
 }
 
 std::string FormatPowerCaps(const Policy& policy) {

@@ -15,13 +15,16 @@ absl::Status EditPowerCaps(const wire::ChangeRequest& request, wire::Policy& pol
 // to more lanes than it did is held to those.
 void KeepPowerCaps(const wire::Policy& old, wire::Policy& policy,
                    google::protobuf::RepeatedPtrField<std::string>& kept);
-// Begins those whose start has come, so that an old copy of one that binds does not lift it for a moment.
-void BeginPowerCaps(int64_t unix_ms, wire::Policy& policy);
+// Begins those whose start has come and removes those whose end has, so that an old copy of a policy neither
+// lifts a cap for a moment nor brings one back.
+void AdvancePowerCaps(const wire::FleetTime& time, wire::Policy& policy);
+// Those that this would begin and end.
+wire::ChangeRequest::Elapse DuePowerCaps(const wire::FleetTime& time, const wire::Policy& policy);
 // The name of one that both have, but differently.
-std::optional<std::string> ChangedPowerCap(int64_t unix_ms, wire::Policy old, wire::Policy policy);
-// The change that begins or ends one, if that is due. Beginnings come first, so that no gap opens between
-// two.
-std::optional<wire::ChangeRequest> DuePowerCap(int64_t unix_ms, const wire::State& state);
+std::optional<std::string> ChangedPowerCap(const wire::FleetTime& time, wire::Policy old,
+                                           wire::Policy policy);
+// `policy` as it will be once the caps that it adds to `old`, or changes, have begun.
+wire::Policy WithNewCapsBegun(const wire::Policy& old, wire::Policy policy);
 std::string FormatPowerCaps(const wire::Policy& policy);
 
 }  // namespace tariff

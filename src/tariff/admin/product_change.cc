@@ -163,6 +163,9 @@ void ClearOverrides(Policy::Product& table) {
   table.clear_pinned_depth();
   table.clear_shadow();
   if (table.has_learning()) table.mutable_learning()->clear_frozen_model();
+  // A candidate's learning is always its table's.
+  if (table.rollout().candidate().has_learning())
+    table.mutable_rollout()->mutable_candidate()->mutable_learning()->clear_frozen_model();
 }
 
 }  // namespace tariff

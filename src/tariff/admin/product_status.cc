@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/strings/str_cat.h"
 #include "tariff/admin/product_book.h"
 #include "tariff/admin/traffic_sum.h"
 #include "tariff/economy/rota.h"
@@ -56,13 +57,16 @@ const ProductBook::Turns& TurnsOf(const FleetView& view, const Pipeline& pipelin
   return turns != nullptr ? *turns : kNone;
 }
 
+double Refusals(const wire::ProductTraffic& report) {
+  double refusals = 0;
+  for (const auto& [reason, count] : report.refusals_by_reason()) refusals += count;
+  return refusals;
+}
+
 Status::Traffic TrafficOf(const ProductBook::Turns& turns, Time now, double deadline_ms) {
   TrafficSum sum;
   for (const auto& [gateway, turn] : turns.gateways) {
-    if (!IsFresh(turn, now)) continue;
-    double refusals = 0;
-    for (const auto& [reason, count] : turn.report.refusals_by_reason()) refusals += count;
-    sum.Add(turn.report, refusals);
+    if (IsFresh(turn, now)) sum.Add(turn.report, Refusals(turn.report));
   }
   return sum.Describe(deadline_ms);
 }
@@ -146,10 +150,10 @@ void AddProducts(const Snapshot& snapshot, const FleetView& view, Status& status
       line.set_worth(served.worth);
       line.set_spend(served.lanes);
     }
-    for (int index = 0; index < table.depths_size(); ++index) {
+    for (int index = 0; index < pipeline->catalog().depth_count(); ++index) {
       if (served.answers[index] == 0) continue;
       Status::Depth& depth = *line.add_depths();
-      depth.set_name(table.depths(index).name());
+      depth.set_name(pipeline->catalog().depths()[index].name);
       depth.set_answers(served.answers[index]);
     }
     if (pipelines.all().size() == 1 || pipeline == pipelines.Named(view.product))
@@ -157,6 +161,20 @@ void AddProducts(const Snapshot& snapshot, const FleetView& view, Status& status
   }
   CountHosts(pipelines, view, status);
   *status.mutable_wanted_models() = snapshot.plan().wanted_models();
+}
+
+void AddArrivingProducts(const Snapshot& snapshot, const FleetView& view,
+                         std::map<std::string, double>& rates) {
+  for (const PipelinePtr& pipeline : snapshot.pipelines().all()) {
+    const auto& turns = TurnsOf(view, *pipeline).gateways;
+    for (const auto& gateway : view.gateways) {
+      const auto turn = turns.find(gateway.report->name());
+      if (turn == turns.end() || !IsFresh(turn->second, view.now)) continue;
+      const wire::ProductTraffic& report = turn->second.report;
+      rates[absl::StrCat(gateway.report->region(), "/", pipeline->name())] +=
+          (report.answers() + Refusals(report)) * PerSecond(report);
+    }
+  }
 }
 
 bool HasFrozenModel(const Snapshot& snapshot) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "tariff/admin/status.h"
 
 namespace tariff {
@@ -11,5 +14,9 @@ void AddProducts(const Snapshot& snapshot, const FleetView& view, wire::FleetSta
 // Of any product.
 bool HasFrozenModel(const Snapshot& snapshot);
 bool LacksFrozenModel(const Snapshot& snapshot, const FleetView& view, const wire::GatewayReport& gateway);
+
+// Adds the requests a second that gateways report, by REGION/PRODUCT.
+void AddArrivingProducts(const Snapshot& snapshot, const FleetView& view,
+                         std::map<std::string, double>& rates);
 
 }  // namespace tariff

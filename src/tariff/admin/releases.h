@@ -9,8 +9,7 @@ namespace tariff {
 
 // For a command: whether `policy` has only settings that this release knows.
 absl::Status CheckSettingsKnown(const wire::Policy& policy);
-
-// How the reason of every release's rollback begins.
-inline constexpr const char* kRollbackReason = "rollback to version ";
+// For a coordinator: whether the command that sends a whole policy or table has made that check.
+absl::Status CheckSenderKnows(const wire::ChangeRequest& request);
 
 }  // namespace tariff

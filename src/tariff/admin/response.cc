@@ -49,6 +49,8 @@ wire::Change WithoutReceipts(wire::Change change) {
   change.clear_recent_versions();
   change.clear_forgotten_version();
   change.clear_former_unix_ms();
+  change.clear_decided_version();
+  change.clear_planner_entries();
   return change;
 }
 
@@ -70,7 +72,7 @@ std::string ToJson(const google::protobuf::Message& message) {
 absl::Status RejectedAfterSilence(const absl::Status& rejection) {
   return absl::UnknownError(
       std::string(rejection.message()) +
-      "; but an earlier attempt got no reply, and may yet be stored; see `tariff policy history`");
+      "; but an earlier attempt got no clear reply, and may yet be stored; see `tariff policy history`");
 }
 
 }  // namespace tariff

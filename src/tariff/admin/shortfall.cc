@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
+#include "absl/strings/str_cat.h"
 #include "absl/strings/str_split.h"
 #include "tariff/policy/cells.h"
 #include "tariff/policy/named.h"
@@ -19,6 +20,7 @@ namespace tariff {
 namespace {
 
 using Hosts = std::vector<std::string>;
+using Rates = std::map<std::string, double>;
 // By the names of region and class.
 using ByClass = std::map<std::pair<std::string, std::string>, double>;
 
@@ -85,6 +87,53 @@ double Dearer(const wire::Policy& before, const wire::Policy& after,
   return old_cost > 0 ? new_cost / old_cost : least.value_or(1);
 }
 
+double DeadlineMs(const wire::Policy& policy, const std::string& product) {
+  const wire::Policy::Product* table = Named(policy.products(), product);
+  return table != nullptr && table->has_deadline_ms() ? table->deadline_ms() : policy.deadline_ms();
+}
+
+// A product's requests go no further than its deadline allows, and nor do those with a shorter one.
+struct Tier {
+  std::string product;
+  // Of all requests, and of the lane time of all baselines: the share of those that have at most its
+  // deadline.
+  double requests = 0;
+  double cost = 0;
+};
+
+// One for each product that has requests, the shortest deadline first. If the mix is not known, all have as
+// many.
+std::vector<Tier> Tiers(const wire::Policy& policy, const std::map<std::string, double>& mix) {
+  std::vector<wire::Policy::Product> tables = Tables(policy);
+  const auto rate = [&](const wire::Policy::Product& table) {
+    return mix.contains(table.name()) ? mix.at(table.name()) : 0;
+  };
+  const bool known = std::ranges::any_of(tables, [&](const auto& table) { return rate(table) > 0; });
+  std::ranges::stable_sort(tables, {}, [&](const auto& table) { return DeadlineMs(policy, table.name()); });
+  std::vector<Tier> tiers;
+  Tier sum;
+  for (const wire::Policy::Product& table : tables) {
+    const double requests = known ? rate(table) : 1;
+    sum = {table.name(), sum.requests + requests, sum.cost + requests * BaselineCost(table, table)};
+    if (requests > 0) tiers.push_back(sum);
+  }
+  for (Tier& tier : tiers) {
+    tier.requests /= sum.requests;
+    tier.cost /= sum.cost;
+  }
+  return tiers;
+}
+
+// That of the requests that enter at `region`, if its gateways report any, and otherwise the fleet's.
+Rates MixAt(const std::string& region, const Rates& arriving, const Rates& mix) {
+  Rates own;
+  for (const auto& [product, rate] : mix) {
+    const auto found = arriving.find(absl::StrCat(region, "/", product));
+    if (found != arriving.end() && found->second > 0) own[product] = found->second;
+  }
+  return own.empty() ? mix : own;
+}
+
 // What the hosts could answer under one policy.
 class Capacity {
  public:
@@ -102,12 +151,12 @@ class Capacity {
     std::ranges::sort(sources_, std::greater(), &BaselineSource::yield);
   }
 
-  // For the requests that enter at `region`, or for all if that is empty.
-  Shortfall For(const std::string& region) const {
+  // For the requests of `product` that enter at `region`, or for all requests if that is empty.
+  Shortfall For(const std::string& region, const std::string& product = "") const {
     const int entry = PlaceOf(policy_.regions(), region).value_or(0);
     LaneTotals left = budgets_;
     Shortfall found{.region = region};
-    const Duration deadline = FromMillis(policy_.deadline_ms());
+    const Duration deadline = FromMillis(DeadlineMs(policy_, product));
     for (const BaselineSource& source : sources_) {
       if (!region.empty() &&
           StatedRoundTrip(policy_, entry, source.region) > StrainedReach(deadline, deadline))
@@ -140,30 +189,38 @@ double UsableLanes(const wire::Policy& policy, const Hosts& hosts) {
 }
 
 std::vector<Shortfall> Compare(const wire::State& current, const Capacity& before, const Capacity& after,
-                               const wire::Policy& policy) {
-  std::vector<Shortfall> shortfalls;
-  const auto check = [&](const std::string& region, double demand) {
-    Shortfall found = after.For(region);
-    found.demand = demand;
-    if (kSafeLoad * found.room < demand && found.room < kWorse * before.For(region).room)
-      shortfalls.push_back(std::move(found));
+                               const wire::Policy& policy, const Rates& arriving, const Rates& mix) {
+  const auto check = [&](const std::string& region, double demand, const Tier& tier) {
+    Shortfall found = after.For(region, tier.product);
+    const bool worse = found.room < kWorse * before.For(region, tier.product).room;
+    found.demand = demand * tier.requests;
+    found.room *= tier.requests / tier.cost;
+    if (tier.requests < 1) found.deadline_ms = DeadlineMs(policy, tier.product);
+    return worse && kSafeLoad * found.room < found.demand ? std::optional(found) : std::nullopt;
   };
-  check("", Demand(current));
-  if (!shortfalls.empty()) return shortfalls;
+  if (const std::optional<Shortfall> whole = check("", Demand(current), {"", 1, 1})) return {*whole};
+  std::vector<Shortfall> shortfalls;
   for (int index = 0; index < current.policy().regions_size(); ++index) {
     const std::string& name = current.policy().regions(index).name();
-    if (Named(policy.regions(), name) != nullptr) check(name, current.plan().regions(index).demand());
+    if (Named(policy.regions(), name) == nullptr) continue;
+    std::optional<Shortfall> worst;
+    for (const Tier& tier : Tiers(policy, MixAt(name, arriving, mix))) {
+      const std::optional<Shortfall> found = check(name, current.plan().regions(index).demand(), tier);
+      if (found && (!worst || found->room / found->demand <= worst->room / worst->demand)) worst = found;
+    }
+    if (worst) shortfalls.push_back(*worst);
   }
   return shortfalls;
 }
 
 std::vector<Shortfall> Measured(const wire::State& current, const wire::Policy& policy, const Hosts& hosts,
-                                double dearer) {
+                                const Rates& arriving, const Rates& mix) {
   const ByClass yields = Yields(current);
+  const double dearer = Dearer(current.policy(), policy, mix);
   ByClass next_yields = yields;
   for (auto& [key, yield] : next_yields) yield /= dearer;
   return Compare(current, Capacity(current.policy(), yields, hosts), Capacity(policy, next_yields, hosts),
-                 policy);
+                 policy, arriving, mix);
 }
 
 wire::State WithDemand(wire::State state, const std::map<std::string, double>& arriving) {
@@ -183,7 +240,7 @@ std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy
   // A plan without demand has no speeds either.
   if (Demand(current) > 0) {
     std::vector<Shortfall> shortfalls =
-        Measured(WithDemand(current, arriving), policy, running, Dearer(current.policy(), policy, mix));
+        Measured(WithDemand(current, arriving), policy, running, arriving, mix);
     const bool idle =
         !arriving.empty() && std::ranges::all_of(arriving, [](const auto& rate) { return rate.second == 0; });
     if (!shortfalls.empty() || !idle) return shortfalls;

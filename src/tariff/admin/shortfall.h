@@ -18,6 +18,8 @@ struct Shortfall {
   double room = 0;
   // No traffic has been measured, so any cut may be too deep. Only `lanes` is known.
   bool unmeasured = false;
+  // If above 0, the rates are only of the products whose deadline is at most this.
+  double deadline_ms = 0;
 };
 
 // What changing to `policy`, which is valid, would cost at the demand and speeds of the last plan. It names
@@ -25,7 +27,7 @@ struct Shortfall {
 // `running` names the hosts.
 // A plan may be minutes old, so the requests a second that are `arriving` at a region count where they are
 // more.
-// `mix` has each product's requests a second.
+// `mix` has each product's requests a second, and `arriving` may have them by REGION/PRODUCT.
 std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy,
                                   const std::vector<std::string>& running,
                                   const std::map<std::string, double>& arriving = {},

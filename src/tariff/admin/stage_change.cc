@@ -95,6 +95,19 @@ std::string WhyItEnds(const Policy& old, const Policy& policy, const Policy::Pro
   return "";
 }
 
+// Whether the request is at odds with the product's rollout, even if it leaves the stable table as it is.
+// `stated` is the rollout that the edit itself gave the product.
+bool Overrules(const wire::ChangeRequest& request, const Policy::Product& was, const Rollout& stated) {
+  const Rollout& rollout = was.rollout();
+  if (request.rollback()) return stated.id() != rollout.id() || stated.step() != rollout.step();
+  if (request.product() != kEach && ProductName(request.product()) != was.name()) return false;
+  if (request.has_pin()) return !request.pin().depth().empty() || !rollout.candidate().pinned_depth().empty();
+  return std::ranges::any_of(request.disabled().names(), [&](const std::string& name) {
+    const Policy::Scorer* scorer = Named(rollout.candidate().scorers(), name);
+    return scorer != nullptr && !scorer->disabled();
+  });
+}
+
 }  // namespace
 
 Rollout DefaultTerms(double deadline_ms, bool trial) {
@@ -215,17 +228,18 @@ absl::StatusOr<Policy> Promoted(Policy policy, const std::string& product) {
   return policy;
 }
 
-void CarryRollouts(const Policy& old, Policy& policy) {
+void CarryRollouts(const wire::ChangeRequest& request, const Policy& old, Policy& policy) {
   for (Policy::Product& table : Tables(policy)) {
     const Policy::Product was = TableOf(old, table.name()).value_or(Policy::Product());
     if (!was.has_rollout() && !table.has_rollout()) continue;
+    const bool overruled = Overrules(request, was, table.rollout());
     table.clear_rollout();
     if (was.has_rollout()) *table.mutable_rollout() = was.rollout();
     if (IsUnderWay(table.rollout())) {
       Policy::Product& candidate = *table.mutable_rollout()->mutable_candidate();
       candidate.clear_learning();
       if (table.has_learning()) *candidate.mutable_learning() = table.learning();
-      const bool intact = SameButForLearning(was, table) && !FindProductFault(table);
+      const bool intact = !overruled && SameButForLearning(was, table) && !FindProductFault(table);
       const std::string cause =
           intact ? WhyItEnds(old, policy, table) : "another change was made to its product";
       if (!cause.empty()) End(Rollout::ABORTED, cause, *table.mutable_rollout());
@@ -236,7 +250,7 @@ void CarryRollouts(const Policy& old, Policy& policy) {
 
 absl::Status CheckSparesRollouts(const wire::ChangeRequest& request, const Policy& before,
                                  const Policy& after) {
-  if (!request.has_apply() && !request.has_apply_product()) return absl::OkStatus();
+  if (request.rollback() || (!request.has_apply() && !request.has_apply_product())) return absl::OkStatus();
   for (const Policy::Product& was : Tables(before)) {
     const auto table = IsUnderWay(was.rollout()) ? TableOf(after, was.name()) : std::nullopt;
     if (!table || SameButForLearning(was, *table)) continue;

@@ -24,8 +24,9 @@ wire::ChangeRequest MakeMove(const wire::Policy::Product& table, wire::Rollout::
 absl::StatusOr<wire::Policy> Promoted(wire::Policy policy, const std::string& product);
 
 // After any other edit: gives each product the rollout that it had in `old`, whatever the edit said of that.
-// One whose ground the edit has moved is aborted, so that no emergency waits for a rollout.
-void CarryRollouts(const wire::Policy& old, wire::Policy& policy);
+// One whose ground the edit has moved is aborted, so that no emergency waits for a rollout. So is one that
+// would outlast a pin or a rollback, and later undo it.
+void CarryRollouts(const wire::ChangeRequest& request, const wire::Policy& old, wire::Policy& policy);
 // Fails if the request is an apply that changes a product under a rollout. Its author may not know of that.
 absl::Status CheckSparesRollouts(const wire::ChangeRequest& request, const wire::Policy& before,
                                  const wire::Policy& after);

@@ -294,10 +294,13 @@ std::string FormatShortfall(const Shortfall& shortfall) {
         absl::StrCat("this leaves ", Lanes(shortfall.lanes),
                      " lanes, and no traffic has been measured. Baselines that need more will be refused."));
   }
+  const std::string whose = shortfall.deadline_ms > 0
+                                ? absl::StrFormat(" with a deadline of %g ms or less", shortfall.deadline_ms)
+                                : "";
   const std::string room = absl::StrFormat(
       "this leaves %s lanes%s, enough for about %.0f baselines a second, and %.0f arrive%s. ",
       Lanes(shortfall.lanes), shortfall.region.empty() ? "" : " in reach of " + shortfall.region,
-      shortfall.room, shortfall.demand, shortfall.region.empty() ? "" : " there");
+      shortfall.room, shortfall.demand, absl::StrCat(shortfall.region.empty() ? "" : " there", whose));
   const std::string loss = shortfall.room < shortfall.demand
                                ? "About " + Percent(shortfall.demand - shortfall.room, shortfall.demand) +
                                      " of them will be refused"

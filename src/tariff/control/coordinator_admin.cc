@@ -43,10 +43,7 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
     return fail(absl::UnavailableError("the coordinator has yet to hear every region"));
   if (request.has_restore()) return Restore(now, link, caller.name, request);
   const bool was_changing = desk_.changing();
-  // A change's time begins and ends caps, so the clock of an operator's own machine must not decide it.
-  wire::AdminRequest timed = request;
-  if (timed.has_change() && config_.unix_ms) timed.mutable_change()->set_unix_ms(config_.unix_ms());
-  desk_.OnRequest(now, link, caller, timed);
+  desk_.OnRequest(now, link, caller, request, TimeOfDay(now));
   if (desk_.changing() && !was_changing) Share(now, Audience::kAll);
 }
 

@@ -2,7 +2,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "tariff/admin/history.h"
+#include "absl/strings/str_cat.h"
+#include "tariff/admin/change.h"
 #include "tariff/admin/power_caps.h"
 #include "tariff/control/mesh_coordinator.h"
 
@@ -40,15 +41,34 @@ void MeshCoordinator::Govern(Time now) {
 void MeshCoordinator::MakeDueChange(Time now) {
   // A change that no router can get yet gains nothing, and would fork the history if they hold a lost one.
   if (first_report_at_ > now - kWarmUp && ShareHeard(now) < 1) return;
-  const int64_t unix_ms = config_.unix_ms ? config_.unix_ms() : snapshot()->state().change().unix_ms();
-  std::optional<wire::ChangeRequest> move =
-      now < warm_at_ ? std::nullopt : DuePowerCap(unix_ms, snapshot()->state());
+  std::optional<wire::ChangeRequest> move = now < warm_at_ ? std::nullopt : FindElapsed(now);
   if (!move) move = stages_.Decide(now);
   if (!move) return;
-  move->set_unix_ms(unix_ms);
+  move->set_unix_ms(snapshot()->state().change().unix_ms());
   wire::AdminRequest request;
   *request.mutable_change() = *std::move(move);
-  desk_.OnRequest(now, LinkId{}, {Credential::Kind::kOperator, kPlannerAuthor}, request);
+  desk_.OnRequest(now, LinkId{}, {Credential::Kind::kOperator, kPlannerAuthor}, request, TimeOfDay(now));
+}
+
+// All that is due makes one change, so that no cap waits for another.
+std::optional<wire::ChangeRequest> MeshCoordinator::FindElapsed(Time now) {
+  wire::FleetTime time = TimeOfDay(now);
+  if (!config_.unix_ms) {
+    time.set_reached_ms(snapshot()->state().change().unix_ms());
+    time.set_passed_ms(time.reached_ms());
+  }
+  wire::ChangeRequest request;
+  wire::ChangeRequest::Elapse& due = *request.mutable_elapse() = DuePowerCaps(time, snapshot()->policy());
+  for (std::string& name : drains_.Find(now, *snapshot(), reports_)) due.add_ended_drains(std::move(name));
+  const int count = due.begun_caps_size() + due.ended_caps_size() + due.ended_drains_size();
+  if (count == 0) return std::nullopt;
+  request.set_reason(!due.begun_caps().empty()   ? due.begun_caps(0) + " begins"
+                     : !due.ended_caps().empty() ? due.ended_caps(0) + " has ended"
+                                                 : due.ended_drains(0) + " has gone");
+  if (count > 1) absl::StrAppend(request.mutable_reason(), ", and ", count - 1, " more");
+  // An operator may be moving one just now.
+  BaseOn(snapshot()->state(), request);
+  return request;
 }
 
 std::optional<wire::State> MeshCoordinator::Replan(Time now, const Election::Hearing& hearing) {
@@ -59,11 +79,6 @@ std::optional<wire::State> MeshCoordinator::Replan(Time now, const Election::Hea
   if (auto counts = reports_.RecountGateways(*snapshot(), now - kReportLife)) {
     if (!next) next = NextVersion();
     *next->mutable_gateway_counts() = *std::move(counts);
-  }
-  for (const std::string& name : drains_.Find(now, *snapshot(), reports_)) {
-    if (!next) next = NextVersion();
-    auto& drained = *next->mutable_policy()->mutable_drained();
-    drained.erase(std::ranges::find(drained, name));
   }
   return next;
 }

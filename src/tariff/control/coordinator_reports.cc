@@ -84,6 +84,8 @@ void MeshCoordinator::Share(Time now, Audience audience) {
   shared_changing_ = desk_.changing();
   // A refill must get in between the plans of a store that has counted on.
   control.set_changing(shared_changing_ || (snapshot() && store_.Behind() >= version()));
+  control.set_turn(desk_.turns().Given(now));
+  clock_.Tell(now, quorum_.others(), control);
   const bool to_all = audience == Audience::kAll || (planner.empty() && !IsPlanner()) || peers().empty();
   if (to_all) told_all_at_ = now;
   wire::Message for_others;
@@ -91,6 +93,8 @@ void MeshCoordinator::Share(Time now, Audience audience) {
   (to_all ? *for_others.mutable_control() : only_planner_has_).MergeFrom(control);
   only_planner_has_.clear_heard_planner();
   only_planner_has_.clear_changing();
+  only_planner_has_.clear_turn();
+  only_planner_has_.clear_clocks();
   *control.mutable_demand() = std::move(sums);
   if (planner.empty() && !IsPlanner()) *for_others.mutable_control()->mutable_demand() = control.demand();
   std::vector<std::string> told = {config_.name};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -9,7 +10,8 @@
 namespace tariff {
 
 // Finds the drains whose hosts have gone, so that a fleet whose machines come and go gathers none. A number
-// names a place that the next host will take, so its drain stays.
+// names a place that the next host will take, so its drain stays, as does a label's, unless the policy
+// has cells and none lists it.
 class EndedDrains {
  public:
   // Long enough for a host to restart and load its models.
@@ -21,6 +23,9 @@ class EndedDrains {
 
  private:
   std::map<std::string, Time> absent_since_;
+  // The drained names that that version knows.
+  std::set<std::string> places_;
+  Version listed_for_{};
   Time called_at_ = kLongAgo;
 };
 

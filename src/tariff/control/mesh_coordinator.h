@@ -5,6 +5,7 @@
 #include "tariff/control/coordinator.h"
 #include "tariff/control/election.h"
 #include "tariff/control/ended_drains.h"
+#include "tariff/control/fleet_clock.h"
 #include "tariff/control/gateway_lists.h"
 #include "tariff/control/inventories.h"
 #include "tariff/control/learning_desk.h"
@@ -156,6 +157,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void Restore(Time now, LinkId link, const std::string& author, const wire::AdminRequest& request);
   void Govern(Time now);
   void MakeDueChange(Time now);
+  std::optional<wire::ChangeRequest> FindElapsed(Time now);
+  wire::FleetTime TimeOfDay(Time now) const { return clock_.Read(now, quorum_.others()); }
   std::optional<wire::State> Replan(Time now, const Election::Hearing& hearing);
   void Publish(Time now, wire::State next, const Election::Hearing& hearing);
   bool HearsPlanner(Time now) const { return colleagues_.HearsPlanner(now); }
@@ -196,6 +199,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   Registrar registrar_;
   Election election_;
   Colleagues colleagues_{*this};
+  FleetClock clock_{config_.name, config_.unix_ms};
   DemandTracker demand_;
   Planner planner_{config_.learning};
   EndedDrains drains_;

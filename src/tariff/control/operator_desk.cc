@@ -4,9 +4,9 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/change.h"
-#include "tariff/admin/history.h"
 #include "tariff/admin/nodes.h"
 #include "tariff/admin/permission.h"
+#include "tariff/admin/product_status.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
 #include "tariff/control/openings.h"
@@ -47,14 +47,17 @@ absl::StatusOr<SnapshotPtr> OperatorDesk::Stored(const absl::StatusOr<SnapshotPt
 }
 
 void OperatorDesk::OnRequest(Time now, LinkId caller, const Credential& author,
-                             const wire::AdminRequest& request) {
+                             const wire::AdminRequest& request, const wire::FleetTime& time) {
   const uint64_t tag = request.tag();
   const auto fail = [&](const absl::Status& why) { Respond(caller, tag, FailedResponse(why)); };
   if (request.has_change() ? changes_.size() >= kMaxChanges : queries_ >= kMaxQueries) {
     return fail(absl::UnavailableError("the coordinator has too many operators' requests open"));
   }
   if (request.has_change()) {
-    changes_.push_back({caller, tag, author, request.change(), now + kPatience});
+    wire::ChangeRequest timed = request.change();
+    *timed.mutable_time() = time;
+    if (time.passed_ms() != 0) timed.set_unix_ms(time.passed_ms());
+    changes_.push_back({caller, tag, author, std::move(timed), now + kPatience});
     if (changes_.size() == 1) Begin(now);
     return;
   }
@@ -63,8 +66,9 @@ void OperatorDesk::OnRequest(Time now, LinkId caller, const Credential& author,
   }
   if (!request.has_read() && link_.Behind() && link_.known()) return fail(StoreIsBehind());
   ++queries_;
-  const auto done = [this, caller, tag](Answer answer) {
+  const auto done = [this, caller, tag, time](Answer answer) {
     --queries_;
+    if (answer.ok() && answer->has_state()) *answer->mutable_time() = time;
     Respond(caller, tag, answer.ok() ? *std::move(answer) : FailedResponse(answer.status()));
   };
   if (request.has_models())
@@ -108,8 +112,9 @@ void OperatorDesk::Read(Time now, bool with_arriving, std::function<void(Answer)
                if (with_arriving) {
                  FleetView view;
                  reports_.Fill(at, view);
-                 for (const auto& [region, rate] : Arriving(view))
-                   (*response.mutable_arriving())[region] = rate;
+                 std::map<std::string, double> rates = Arriving(view);
+                 AddArrivingProducts(**stored, view, rates);
+                 response.mutable_arriving()->insert(rates.begin(), rates.end());
                }
                done(std::move(response));
              });
@@ -166,6 +171,8 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
   if (!proposal.ok()) return fresh ? Reject(now, *current, proposal.status()) : ReadAndAttempt(now);
   const std::optional<wire::Policy>& policy = proposal->policy;
   if (!policy) return Finish(now, proposal->result);
+  if (MustYield(now, *current))
+    return Finish(now, absl::ResourceExhaustedError("other operators' changes kept this one waiting"));
   if (now >= change.give_up_at) {
     return Finish(now, absl::UnavailableError("other writers kept the change from being stored"));
   }
@@ -198,9 +205,18 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
   Write(now, std::move(next), proposal->result);
 }
 
+bool OperatorDesk::MustYield(Time now, const Snapshot& current) {
+  for (const uint64_t stored : current.state().change().recent_ids()) turns_.End(stored);
+  const Change& change = changes_.front();
+  const uint64_t next = turns_.Next(now);
+  return next != 0 && next != change.request.id() && change.author.name != kPlannerAuthor;
+}
+
 void OperatorDesk::Reject(Time now, const Snapshot& current, const absl::Status& why) {
   const Change& change = changes_.front();
-  if (IsRejected(current.state(), change.request)) return Finish(now, why, /*settled=*/true);
+  absl::IsAborted(why) ? turns_.OnConflict(now, change.request) : turns_.End(change.request.id());
+  if (absl::IsAborted(why) || IsRejected(current.state(), change.request))
+    return Finish(now, why, /*settled=*/true);
   if (!change.request.in_doubt() || change.request.id() == 0 || absl::IsUnknown(why) ||
       absl::IsUnavailable(why) || now >= change.give_up_at || !quorum_.CanRelease(now))
     return Finish(now, why);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "tariff/control/change_turns.h"
 #include "tariff/control/learning_desk.h"
 #include "tariff/control/quorum.h"
 #include "tariff/control/report_book.h"
@@ -27,13 +28,16 @@ class OperatorDesk {
         learning_(learning),
         reports_(reports) {}
 
-  void OnRequest(Time now, LinkId caller, const Credential& author, const wire::AdminRequest& request);
+  // `time` replaces the sender's own, so that no operator's clock begins or ends a cap.
+  void OnRequest(Time now, LinkId caller, const Credential& author, const wire::AdminRequest& request,
+                 const wire::FleetTime& time);
   // Its changes are dropped, unless one is being stored. It has given up, or is asking elsewhere.
   void OnCallerGone(LinkId caller);
   // The link knows a newer version. If that is a plan, the write under way has lost, and is made again now.
   void OnVersion(Time now);
   void Respond(LinkId caller, uint64_t tag, wire::AdminResponse response);
   bool changing() const { return !changes_.empty(); }
+  ChangeTurns& turns() { return turns_; }
 
  private:
   struct Change {
@@ -57,12 +61,13 @@ class OperatorDesk {
   void Begin(Time now);
   void Attempt(Time now, const SnapshotPtr& current, bool fresh);
   void ReadAndAttempt(Time now);
+  bool MustYield(Time now, const Snapshot& current);
   void FindModelAndAttempt(const SnapshotPtr& current, const std::string& product, uint64_t origin);
   // Stores the rejection first, if another copy of the change may still arrive.
   void Reject(Time now, const Snapshot& current, const absl::Status& why);
   // Finishes with `result` once `next` is stored, and begins again if another version has come first.
   void Write(Time now, wire::State next, const absl::StatusOr<wire::ChangeResult>& result);
-  // `settled` means that the store has a receipt for the outcome.
+  // `settled` means that no other copy of the request can be stored any more.
   void Finish(Time now, const absl::StatusOr<wire::ChangeResult>& result, bool settled = false);
 
   Network& network_;
@@ -72,6 +77,7 @@ class OperatorDesk {
   const LearningDesk& learning_;
   const ReportBook& reports_;
   std::deque<Change> changes_;
+  ChangeTurns turns_;
   // Only the latest write is heeded.
   uint64_t writes_ = 0;
   int queries_ = 0;

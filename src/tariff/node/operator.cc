@@ -7,13 +7,9 @@
 #include <thread>
 
 #include "absl/strings/str_cat.h"
-#include "tariff/admin/change.h"
 #include "tariff/admin/history.h"
-#include "tariff/admin/product_change.h"
-#include "tariff/admin/releases.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/text.h"
-#include "tariff/policy/products.h"
 
 namespace tariff {
 namespace {
@@ -36,11 +32,11 @@ bool IsWorthRetrying(const absl::Status& status) {
 }
 
 absl::StatusOr<wire::AdminResponse> Attempt(const OperatorCall& call, const wire::Message& request,
-                                            std::string& used, bool& unanswered) {
+                                            std::string& used, bool& in_doubt) {
   absl::StatusOr<wire::Message> reply = CallCoordinator(call, request, &used);
   if (!reply.ok()) {
-    unanswered = unanswered || (!used.empty() && !absl::IsUnauthenticated(reply.status()) &&
-                                IsWorthRetrying(reply.status()));
+    in_doubt = in_doubt ||
+               (!used.empty() && !absl::IsUnauthenticated(reply.status()) && IsWorthRetrying(reply.status()));
     if (!absl::IsDeadlineExceeded(reply.status()) || request.admin_request().has_status())
       return reply.status();
     // A coordinator that took the request and says nothing is most often waiting for the store.
@@ -49,21 +45,11 @@ absl::StatusOr<wire::AdminResponse> Attempt(const OperatorCall& call, const wire
         absl::StrCat(reply.status().message(), "; `tariff status` says whether the store is within reach"));
   }
   if (!reply->has_admin_response()) return absl::UnavailableError(used + " is not a coordinator");
-  unanswered = unanswered && !reply->admin_response().settled();
-  if (absl::Status status = StatusOf(reply->admin_response()); !status.ok()) return status;
+  absl::Status status = StatusOf(reply->admin_response());
+  // A coordinator that gives up on the store may have left a write on its way there.
+  in_doubt = (in_doubt || absl::IsUnavailable(status)) && !reply->admin_response().settled();
+  if (!status.ok()) return status;
   return std::move(*reply->mutable_admin_response());
-}
-
-absl::StatusOr<wire::ChangeRequest> RollbackTo(const absl::StatusOr<wire::ChangeHistory::Entry>& target,
-                                               bool exact) {
-  if (!target.ok()) return target.status();
-  wire::ChangeRequest request;
-  request.set_reason(absl::StrCat(kRollbackReason, target->change().version()));
-  wire::ChangeRequest::Apply& apply = *request.mutable_apply();
-  *apply.mutable_policy() = target->policy();
-  apply.set_exact(exact);
-  if (!exact) ClearOverrides(*apply.mutable_policy());
-  return request;
 }
 
 }  // namespace
@@ -77,15 +63,18 @@ absl::StatusOr<wire::AdminResponse> Operator::Ask(const wire::AdminRequest& requ
   absl::Status failure = absl::UnavailableError("no time was given");
   std::optional<wire::AdminResponse> cut_off_view;
   absl::Status refused;
+  const bool writes = request.has_change() || request.restore().id() != 0;
   bool sent = false;
-  bool unanswered = false;
+  bool in_doubt = false;
   while (Clock::now() < deadline) {
     std::string used;
     call.timeout = std::min(patience, Until(deadline));
-    if (request.has_change()) message.mutable_admin_request()->mutable_change()->set_in_doubt(unanswered);
-    absl::StatusOr<wire::AdminResponse> response = Attempt(call, message, used, unanswered);
+    if (request.has_change()) message.mutable_admin_request()->mutable_change()->set_in_doubt(in_doubt);
+    absl::StatusOr<wire::AdminResponse> response = Attempt(call, message, used, in_doubt);
     if (!response.ok() && !IsWorthRetrying(response.status()))
-      return unanswered && request.has_change() ? RejectedAfterSilence(response.status()) : response.status();
+      return in_doubt && writes && !absl::IsUnknown(response.status())
+                 ? RejectedAfterSilence(response.status())
+                 : response.status();
     if (response.ok() && (!request.has_status() || response->status().reaches_store())) return response;
     const bool turned_down = absl::IsUnauthenticated(response.status());
     if (response.ok()) {
@@ -106,7 +95,7 @@ absl::StatusOr<wire::AdminResponse> Operator::Ask(const wire::AdminRequest& requ
   }
   if (cut_off_view) return *std::move(cut_off_view);
   if (!sent && !refused.ok()) return refused;
-  if (sent && request.has_change()) {
+  if (in_doubt && writes) {
     return absl::UnknownError(absl::StrCat(
         "the change may or may not be stored; see `tariff policy history` (", failure.message(), ")"));
   }
@@ -140,7 +129,7 @@ absl::StatusOr<wire::State> Operator::Read(Present* present) const {
   const absl::StatusOr<wire::AdminResponse> response = Ask(admin);
   if (!response.ok()) return response.status();
   if (present != nullptr) {
-    *present = {{response->arriving().begin(), response->arriving().end()}};
+    *present = {{response->arriving().begin(), response->arriving().end()}, response->time()};
   }
   return response->state();
 }
@@ -193,61 +182,6 @@ absl::Status Operator::AwaitInForce(Version version, Duration timeout, bool with
 
 absl::StatusOr<wire::ChangeHistory::Entry> Operator::PolicyAt(Version version) const {
   return FindPolicyAt(std::bind_front(&Operator::History, this), version);
-}
-
-absl::StatusOr<wire::ChangeRequest> Operator::MakeRollback(Version version, bool exact) const {
-  return RollbackTo(PolicyAt(version), exact);
-}
-
-absl::StatusOr<wire::ChangeRequest> Operator::MakeUndo() const {
-  const absl::StatusOr<wire::State> current = Read();
-  if (!current.ok()) return current.status();
-  absl::StatusOr<wire::ChangeRequest> request =
-      RollbackTo(FindPolicyBefore(std::bind_front(&Operator::History, this), *current), /*exact=*/true);
-  if (request.ok()) request->set_if_version(current->change().version());
-  return request;
-}
-
-absl::StatusOr<wire::ChangeRequest> Operator::MakeProductRollback(const std::string& product,
-                                                                  std::optional<Version> version,
-                                                                  bool exact) const {
-  wire::ChangeRequest request;
-  request.set_product(product);
-  if (!version) {
-    const absl::StatusOr<wire::State> current = Read();
-    if (!current.ok()) return current.status();
-    request.set_if_product(TableDigest(current->policy(), product));
-    wire::AdminRequest::History query;
-    query.set_at_most(current->version());
-    query.set_limit(1);
-    const absl::StatusOr<wire::ChangeHistory> last =
-        ProductHistory(std::bind_front(&Operator::History, this), query, product);
-    if (!last.ok()) return last.status();
-    if (last->entries().empty())
-      return absl::NotFoundError("the history holds no change to the product " + product);
-    // A restore may have replaced the table since.
-    const absl::StatusOr<wire::ChangeHistory::Entry> made =
-        PolicyAt(Version{last->entries(0).change().version()});
-    if (!made.ok()) return made.status();
-    if (TableDigest(made->policy(), product) != request.if_product()) {
-      return absl::NotFoundError(absl::StrCat("the history lacks the last change to the product ", product,
-                                              "; give a version from `tariff policy history`"));
-    }
-    version = Version{made->change().previous_version()};
-    exact = true;
-  }
-  const absl::StatusOr<wire::ChangeHistory::Entry> target = PolicyAt(*version);
-  if (!target.ok()) return target.status();
-  std::optional<wire::Policy::Product> table = TableOf(target->policy(), product);
-  if (!table) {
-    return absl::NotFoundError(absl::StrCat("version ", Number(*version), " had no product ", product,
-                                            "; `tariff product remove` removes one"));
-  }
-  if (!exact) ClearOverrides(*table);
-  request.set_reason(absl::StrCat(kRollbackReason, target->change().version()));
-  *request.mutable_apply_product()->mutable_table() = *std::move(table);
-  request.mutable_apply_product()->set_exact(exact);
-  return request;
 }
 
 }  // namespace tariff

@@ -15,16 +15,17 @@ namespace tariff {
 class Operator {
  public:
   explicit Operator(OperatorCall call) : call_(std::move(call)) {}
+  const OperatorCall& call() const { return call_; }
 
   // Makes the change once, however many attempts that takes; it draws the request's id and time if they are
   // 0. Unknown means that the change may have been stored, and a call with the same id will tell. After any
-  // other failure it was not. Coordinators remember 64 changes: past those, only `sent_after`, a version read
-  // beforehand, keeps a late attempt from being made again.
+  // other failure it was not. Only `BaseOn` keeps a late attempt from undoing a later change.
   absl::StatusOr<wire::ChangeResult> Change(wire::ChangeRequest request) const;
 
   // What the coordinator hears of the fleet, as in `AdminResponse`.
   struct Present {
     std::map<std::string, double> arriving;
+    wire::FleetTime time;
   };
   // Stores the policy of that version, from a coordinator's copy, above all versions. It needs the
   // `history`, as status names it, if two have that number.
@@ -43,14 +44,6 @@ class Operator {
   // model.
   absl::Status AwaitInForce(Version version, Duration timeout, bool with_model,
                             const std::string& product = "") const;
-
-  // The change that restores the policy of `version`, with today's drains, floors and pin unless `exact`.
-  absl::StatusOr<wire::ChangeRequest> MakeRollback(Version version, bool exact) const;
-  // The change that undoes the last one that made a difference, and fails if another comes between.
-  absl::StatusOr<wire::ChangeRequest> MakeUndo() const;
-  // Either of those for one product alone. Without a version, it undoes that product's last change.
-  absl::StatusOr<wire::ChangeRequest> MakeProductRollback(const std::string& product,
-                                                          std::optional<Version> version, bool exact) const;
 
  private:
   absl::StatusOr<wire::AdminResponse> Ask(const wire::AdminRequest& request) const;

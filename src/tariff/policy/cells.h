@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "absl/container/flat_hash_set.h"
 #include "tariff/wire/policy.pb.h"
@@ -13,5 +14,6 @@ void ExpectListedHosts(const wire::Policy& policy, wire::Policy& part);
 
 // The policy's drains, and the hosts that drained cells list.
 absl::flat_hash_set<std::string> DrainedNames(const wire::Policy& policy);
+std::vector<std::string> HostsOf(const wire::Policy::Cell& cell);
 
 }  // namespace tariff

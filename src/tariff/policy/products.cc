@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "tariff/economy/arms.h"
 #include "tariff/economy/catalog.h"
 #include "tariff/policy/digest.h"
 #include "tariff/policy/named.h"
@@ -30,6 +31,13 @@ void Unlist(const std::string& name, Policy& policy) {
   if (listed != policy.products().end()) policy.mutable_products()->erase(listed);
 }
 
+// An empty `learning` means what an absent one does.
+std::string Bytes(Policy::Product table) {
+  if (table.learning().ByteSizeLong() == 0) table.clear_learning();
+  if (table.rollout().has_candidate()) table.mutable_rollout()->mutable_candidate()->clear_learning();
+  return SerializeInOrder(table);
+}
+
 }  // namespace
 
 std::string ProductName(std::string_view name) { return std::string(name.empty() ? kDefaultProduct : name); }
@@ -55,14 +63,14 @@ std::optional<Policy::Product> TableOf(const Policy& policy, std::string_view na
 
 std::string TableDigest(const Policy& policy, std::string_view name) {
   std::optional<Policy::Product> table = TableOf(policy, name);
-  if (table) table->clear_rollout();
-  return table ? Digest({SerializeInOrder(*table)}) : "";
+  if (table && !IsUnderWay(table->rollout())) table->clear_rollout();
+  return table ? Digest({Bytes(*table)}) : "";
 }
 
 std::vector<std::string> ChangedProducts(const Policy& before, const Policy& after) {
   std::map<std::string, std::pair<std::string, std::string>> sides;
-  for (const Policy::Product& table : Tables(before)) sides[table.name()].first = SerializeInOrder(table);
-  for (const Policy::Product& table : Tables(after)) sides[table.name()].second = SerializeInOrder(table);
+  for (const Policy::Product& table : Tables(before)) sides[table.name()].first = Bytes(table);
+  for (const Policy::Product& table : Tables(after)) sides[table.name()].second = Bytes(table);
   std::vector<std::string> changed;
   for (const auto& [name, bytes] : sides) {
     if (bytes.first != bytes.second) changed.push_back(name);

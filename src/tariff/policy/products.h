@@ -18,7 +18,7 @@ bool HasTopLevelProduct(const wire::Policy& policy);
 // In the order of their names.
 std::vector<wire::Policy::Product> Tables(const wire::Policy& policy);
 std::optional<wire::Policy::Product> TableOf(const wire::Policy& policy, std::string_view name);
-// Of its stable settings. Empty if there is no such product.
+// Of its settings, and any rollout that is under way. Empty if there is no such product.
 std::string TableDigest(const wire::Policy& policy, std::string_view name);
 // Those that were added, edited or removed.
 std::vector<std::string> ChangedProducts(const wire::Policy& before, const wire::Policy& after);

@@ -118,6 +118,8 @@ void EnterInHistory(wire::State& state, const std::string& author, const std::st
   change.clear_unix_ms();
   change.clear_reason();
   change.clear_products();
+  change.clear_kind();
+  change.clear_decided_version();
 }
 
 std::string HostName(std::string_view region, std::string_view hardware, uint32_t number) {

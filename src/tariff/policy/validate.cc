@@ -70,10 +70,13 @@ class Places {
 
   const std::vector<Range>& ranges() const { return ranges_; }
 
+  // Hosts and matchers serve whether or not a cell lists them.
+  bool MayHave(const std::string& name) const { return MayRun(absl::StrSplit(name, '/')); }
+
   bool Has(const std::string& name) const {
     if (names_.contains(name)) return true;
     const std::vector<absl::string_view> parts = absl::StrSplit(name, '/');
-    // A policy that lists cells lists all of their labels, and all hosts that go by a number.
+    // A policy that lists cells is meant to list all of their labels, and all hosts that go by a number.
     const bool named = parts.size() == 3 && !std::ranges::all_of(parts[2], absl::ascii_isdigit);
     if (policy_.cells().empty() || named) return MayRun(parts);
     uint32_t number = 0;
@@ -305,7 +308,7 @@ class Checker : FaultFinder {
     }
     absl::flat_hash_set<absl::string_view> seen;
     for (const std::string& name : policy_.drained()) {
-      if (!places.Has(name)) Fail({"drained"}, "there is no region, cell or host ", Quote(name));
+      if (!places.MayHave(name)) Fail({"drained"}, "there is no region, cell or host ", Quote(name));
       if (!seen.insert(name).second) Fail({"drained"}, Quote(name), " is given twice");
     }
   }
@@ -408,6 +411,12 @@ bool IsName(const std::string& text) {
   const auto is_allowed = [](char c) { return absl::ascii_isalnum(c) || c == '_' || c == '-' || c == '.'; };
   return !text.empty() && text.size() <= kMaxNameLength && absl::ascii_isalnum(text[0]) &&
          std::ranges::all_of(text, is_allowed);
+}
+
+std::vector<std::string> PossiblePlaces(const Policy& policy, std::vector<std::string> names) {
+  const Places places(policy);
+  std::erase_if(names, [&](const std::string& name) { return !places.MayHave(name); });
+  return names;
 }
 
 std::vector<std::string> KnownPlaces(const Policy& policy, std::vector<std::string> names) {

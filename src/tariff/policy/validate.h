@@ -65,5 +65,7 @@ bool IsName(const std::string& text);
 
 // Those of `names` that are a region, a cell or a host of the policy.
 std::vector<std::string> KnownPlaces(const wire::Policy& policy, std::vector<std::string> names);
+// Those that can be drained: also the labels and numbers that its cells do not list.
+std::vector<std::string> PossiblePlaces(const wire::Policy& policy, std::vector<std::string> names);
 
 }  // namespace tariff

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+
+#include "absl/status/status.h"
+#include "tariff/wire/admin.pb.h"
+
+// A change is stored at most once, and only on what its command has read. Any copy of a request may arrive at
+// any later time, so each names the version that was read, and fails once another change or receipt has
+// followed that. Receipts only tell a retry what became of an earlier copy.
+namespace tariff {
+
+// How many of the latest changes a version remembers the ids of.
+inline constexpr int kRememberedChanges = 64;
+
+// Lets the request be stored only on `read`, or on a plan that follows it.
+void BaseOn(const wire::State& read, wire::ChangeRequest& request);
+// For a request that has no receipt. Aborted means that no copy of it is stored, or ever will be, and that
+// its command may read again. Unknown means that one may have been stored, and its receipt lost.
+absl::Status CheckBase(const wire::State& current, const wire::ChangeRequest& request);
+
+// The version that first held the request's change.
+std::optional<uint64_t> FindReceipt(const wire::State& state, const wire::ChangeRequest& request);
+void AddReceipt(uint64_t id, uint64_t version, wire::Change& change);
+
+// The next version, which only adds a receipt for the request's rejection: the complement of its id.
+// `Propose` then fails for every copy of it, whatever another coordinator hears of the fleet.
+wire::State WithRejection(wire::State state, const wire::ChangeRequest& request);
+bool IsRejected(const wire::State& state, const wire::ChangeRequest& request);
+
+}  // namespace tariff

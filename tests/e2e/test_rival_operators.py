@@ -1,0 +1,33 @@
+"""Operators who give commands at the same moment."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import wait_for
+from operating import ask
+
+
+def at_once(fleet, commands):
+    def run(words):
+        return fleet.tariff(*words, "--timeout", 100, check=False)
+
+    with ThreadPoolExecutor(len(commands)) as pool:
+        return list(pool.map(run, commands))
+
+
+def test_two_drains_do_not_stop_all_service(fleet):
+    hosts = len(fleet.find("host"))
+    wait_for(lambda: len(ask(fleet, "status", "--hosts")["hosts"]) == hosts, "all hosts to be listed")
+    fleet.tariff("drain", "central", "--force")
+    for _ in range(5):
+        results = at_once(fleet, [("drain", region, "--force") for region in ("east", "west")])
+        assert sorted(result.returncode for result in results) == [0, 2]
+        assert "no host would be left" in "".join(result.stderr for result in results)
+        fleet.tariff("undrain", "east", "west")
+
+
+def test_each_of_many_commands_is_stored_once(fleet):
+    names = [f"cap{number}" for number in range(10)]
+    results = at_once(fleet, [("cap", "set", name, 100, "--lanes", "-m", name) for name in names])
+    assert [result.stderr for result in results if result.returncode] == []
+    reasons = [entry["change"]["reason"] for entry in ask(fleet, "policy", "history")["entries"]]
+    assert sorted(filter(None, reasons)) == names

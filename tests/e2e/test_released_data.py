@@ -23,7 +23,7 @@ class Release:
         self.folder = ROOT / "tests/released" / name
         self.history = [entry["change"] for entry in self.json("history.json")["entries"]]
         # With room for all that the absent region may be spending.
-        self.roomy_budget = {"0.1.0": 0.8, "0.2.0": 1, "0.3.0": 1}[name]
+        self.roomy_budget = 0.8 if name == "0.1.0" else 1
 
     def json(self, name):
         return json.loads((self.folder / name).read_text())
@@ -34,7 +34,7 @@ class Release:
             return tomllib.load(file)
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def release(request):
     return Release(request.param)
 
@@ -50,11 +50,14 @@ def fleet(tmp_path):
 
 def assert_holds(new, old):
     """A later release may show more keys, but no fewer, and no other values."""
-    if not isinstance(old, dict):
+    if isinstance(old, dict):
+        for key, value in old.items():
+            assert_holds(new[key], value)
+    elif isinstance(old, list):
+        for new_item, old_item in zip(new, old, strict=True):
+            assert_holds(new_item, old_item)
+    else:
         assert new == old
-        return
-    for key, value in old.items():
-        assert_holds(new[key], value)
 
 
 def assert_policy(fleet, release, recorded, *version):
@@ -62,11 +65,6 @@ def assert_policy(fleet, release, recorded, *version):
     expected = release.policy(recorded)
     assert_holds(shown, expected)
     assert list(shown["depths"]) == list(expected["depths"])
-
-
-def without_empty_samples(fields):
-    """A fit's counts of samples are newer than any released model, and show as an empty list."""
-    return {name: value for name, value in fields.items() if (name, value) != ("samples", [])}
 
 
 def assert_whole(fleet, release):
@@ -77,10 +75,9 @@ def assert_whole(fleet, release):
         assert_policy(fleet, release, change["version"], change["version"])
     if (release.folder / "models.json").exists():
         assert_holds(json.loads(fleet.tariff("model", "show", 1, "--json")), release.json("model.json"))
-        listed = fleet.tariff("model", "list", "--json")
-        kept = json.loads(listed, object_hook=without_empty_samples)["models"]
-        stored = [model | {"product": ""} for model in release.json("models.json")["models"]]
-        assert kept[-len(stored):] == stored
+        kept = json.loads(fleet.tariff("model", "list", "--json"))["models"]
+        stored = release.json("models.json")["models"]
+        assert_holds(kept[-len(stored):], stored)
 
 
 def assert_serves(fleet, release):
@@ -92,7 +89,8 @@ def assert_serves(fleet, release):
     fleet.tariff("budget", release.roomy_budget)
     matchers = [f"{fleet.ip}:{port}" for port in (7410, 7411)]
     for seat, address in enumerate(matchers):
-        place = ["--cell", "local-0", "--seat", seat, "--listen", address]
+        place = ["--cell", "local-0", "--seat", seat] if "cells" in release.policy(1) else ["--region", "local"]
+        place += ["--listen", address]
         fleet.start(f"matcher{seat}", "matcher", *place, "--coordinators", fleet.coordinator)
     for number in (0, 1):
         place = ["--region", "local", "--class", "standard", "--number", number]
@@ -129,3 +127,12 @@ def test_a_policy_file_means_what_it_meant(fleet, release):
     fleet.start_store("--new")
     fleet.start_coordinator("--policy", release.folder / "policy.toml")
     assert_policy(fleet, release, 1)
+
+
+def test_a_decision_log_stands_for_the_traffic_that_it_did(fleet):
+    folder = Release("0.4.0").folder
+    log = fleet.folder / "decisions.jsonl"
+    log.write_bytes(lzma.decompress((folder / "decisions.jsonl.xz").read_bytes()))
+    case = ["--hosts", 2, "--duration", 4, "--out", fleet.folder / "whatif.html"]
+    report = json.loads(fleet.tariff("whatif", log, "--fleet", folder / "policy.toml", *case, "--json"))
+    assert "1116 requests a second" in report["assumptions"][0]

@@ -105,6 +105,18 @@ TEST(ReleasedLedger, OfTheSecondReleaseOpensWhole) {
   EXPECT_EQ(read.cuts, 26);
 }
 
+TEST(ReleasedLedger, OfLaterReleasesOpensWhole) {
+  const auto figures = [](const std::string& release) {
+    Totals read;
+    EXPECT_TRUE(LedgerReader(TARIFF_SOURCE_DIR "/tests/released/" + release + "/ledger").ReadNew(read).ok());
+    return std::vector<int64_t>{std::ssize(read.ids),
+                                static_cast<int64_t>(std::reduce(read.ids.begin(), read.ids.end())),
+                                read.baseline.count(), read.optional.count(), read.cuts};
+  };
+  EXPECT_THAT(figures("0.3.0"), testing::ElementsAre(493, 216'531, 822'617, 2'624'447, 28));
+  EXPECT_THAT(figures("0.4.0"), testing::ElementsAre(737, 3'905'546, 618'689, 6'447'167, 33));
+}
+
 TEST(ReleasedLedger, OpensWhole) {
   Totals read;
   ASSERT_TRUE(LedgerReader(TARIFF_SOURCE_DIR "/tests/released/0.1.0/ledger").ReadNew(read).ok());

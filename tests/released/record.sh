@@ -14,7 +14,9 @@ tariff certs certs --hosts $ip --operators ann >/dev/null
 tariff store run --listen $ip:7430 --data store --new &
 role coordinator --name c0 --region local --listen $ip:7420 --store $ip:7430 --policy "$out/policy.toml"
 coordinator=$!
-for seat in 0 1; do role matcher --cell local-0 --seat $seat --listen $ip:741$seat --coordinators $ip:7420; done
+for seat in 0 1; do
+  role matcher --region local --listen $ip:741$seat --coordinators $ip:7420 --decisions decisions$seat.jsonl
+done
 role gateway --region local --listen $ip:7400 --coordinators $ip:7420
 for number in 0 1; do
   role host --region local --class standard --number $number --matchers $ip:7410,$ip:7411 --ranker fennel \
@@ -25,6 +27,11 @@ sleep 5
 
 tariff unpin --as ann -m "prices decide again"
 tariff budget 0.3 --region local
+tariff policy show >usual.toml
+sed 's/^sample_share = .*/sample_share = 1/' usual.toml >sampled.toml
+tariff policy apply sampled.toml --wait --wait-timeout 1 || true
+seq 400 | xargs -P 2 -I N tariff rank --id 9N --value N --features N,90,1 >/dev/null 2>&1 || true
+tariff policy apply usual.toml
 for round in 1 2 3 4; do
   seq 40 | xargs -P 40 -I N tariff rank --id "${round}0N" --value N --features 200,90,3 >/dev/null 2>&1 || true
 done
@@ -38,16 +45,20 @@ tariff model freeze
 tariff price set 0.01 --region local
 tariff drain far
 tariff budget 0.75 --region local
-# So many cells that the versions from here on are stored packed.
+tariff cap set rack 1.4 --lanes --region local
+tariff pin quick --product ads
+# Nearly as many products as a policy may have.
 tariff policy show >wide.toml
-for cell in $(seq 1000 2299); do
-  printf '[cells.far-%059d]\nregion = "far"\nmatchers = ["%s:1%s", "%s:2%s"]\nhosts = { fast = { first = %s, count = 1 } }\n' \
-    "$cell" $ip "$cell" $ip "$cell" "$cell"
+for product in $(seq 100 339); do
+  printf '[products.p%062d]\nscorers.s%062d.item_cost_us = 9\n' "$product" 0
+  for items in 1 2 3; do printf 'depths.d%062d.stages = [{ s%062d = %s }]\n' $items 0 $items; done
 done >>wide.toml
 tariff policy apply wide.toml --exact
+tariff policy show --product ads | sed 's/^deadline_ms = .*/deadline_ms = 120/' >ads.toml
+tariff stage start ads.toml --manual
 sleep 3
 # The store is left in the middle of this cut.
-tariff budget 0.1 --as ann -m "power cap, zone été"
+tariff budget 0.1 --force --as ann -m "power cap, zone été"
 kill -STOP $coordinator
 tariff store backup "$out/backup.db"
 cp -r store kept
@@ -65,3 +76,4 @@ tar -C kept --sparse --owner=0 --group=0 -cJf "$out/member.tar.xz" .
 kill "${hosts[@]}"
 wait "${hosts[@]}"
 cp -r ledger0 "$out/ledger"
+cat decisions?.jsonl | xz >"$out/decisions.jsonl.xz"

@@ -29,7 +29,8 @@ double UnixSeconds() { return absl::ToDoubleSeconds(absl::Now() - absl::UnixEpoc
 
 absl::Status Swap(Store& store, uint64_t expected, const SnapshotPtr& next) {
   const auto done = std::make_shared<std::promise<absl::Status>>();
-  store.Swap(Version{expected}, next, [done](Time, const absl::Status& status) { done->set_value(status); });
+  store.Swap({Version{expected}}, next,
+             [done](Time, const absl::Status& status) { done->set_value(status); });
   return done->get_future().get();
 }
 

@@ -9,6 +9,6 @@
 **Fix.** The planner makes no timed change until a matcher has reported, and then waits up to 1.5 s for every region. A coordinator that has a copy of another history answers no read, and pages.
 The same script now ends in a refill, with no operator.
 
-**Still open.** [The copy is only in memory](../forks-and-restores.md#what-can-be-known).
+**Later.** The copy was only in memory, [and is now stored](a-lost-version-was-forgotten.md).
 
 **Test.** `NodesAheadOfTheStore.AnOverdueCap*`, `*AHostThatRestartsWithItsMatchers*` and `*ALostCutCanBeRestored*`.

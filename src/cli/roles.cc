@@ -137,6 +137,8 @@ void AddCoordinator(CLI::App& app, const lab::Parts& parts) {
                   "Makes --store an etcd of your own, in which all of the fleet's keys start with this")
       ->check(Utf8Text());
   command.add_option("--policy", flags->policy, "Becomes version 1 if the store is empty")->type_name("FILE");
+  command.add_option("--data", flags->data, "Where to keep the last change, in case the store loses it")
+      ->type_name("DIR");
 }
 
 void AddRelay(CLI::App& app) {

@@ -81,7 +81,7 @@ class BrokenStore final : public Store {
       done(now, std::move(read));
     });
   }
-  void Swap(Version expected, SnapshotPtr next, Callback<absl::Status> done) override {
+  void Swap(VersionId expected, SnapshotPtr next, Callback<absl::Status> done) override {
     if (flaw_ == Flaw::kForgetsBudgets && !next->policy().price_floors().empty()) {
       wire::State state = next->state();
       for (auto& region : *state.mutable_policy()->mutable_regions()) region.set_budget(0.9);
@@ -92,7 +92,7 @@ class BrokenStore final : public Store {
   void History(Version at_most, int limit, Callback<absl::StatusOr<std::vector<SnapshotPtr>>> done) override {
     store_.History(at_most, limit, std::move(done));
   }
-  void SaveModel(const std::string&, uint64_t, std::string, Callback<absl::Status>) override {}
+  void SaveModel(const std::string&, uint64_t, std::string, uint64_t, Callback<absl::Status>) override {}
   void ReadModels(const std::string&, Callback<absl::StatusOr<std::vector<std::string>>>) override {}
   void Watch(Callback<SnapshotPtr> on_version) override { store_.Watch(std::move(on_version)); }
 

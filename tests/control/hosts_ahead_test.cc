@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "control/small_fleet.h"
+#include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/lineage.h"
 #include "tariff/policy/succession.h"
 
@@ -85,6 +86,16 @@ TEST_F(NodesAheadOfTheStore, ARestoreRefusesANumberThatBothHistoriesHave) {
   RunFor(1s);
   ASSERT_TRUE(RestoreCopy(lost).has_changed());
   EXPECT_DOUBLE_EQ(store().newest()->policy().fleet_budget(), 0.581);
+}
+
+TEST_F(NodesAheadOfTheStore, ALateRestoreGivesUpNoChangeThatItsCommandDidNotSee) {
+  LoseACutAndCountPastIt({Kind::kCoordinator});
+  const wire::LineageTip lost =
+      dynamic_cast<const MeshRole&>(*run_.fleet().role(All(Kind::kGateway)[0])).tip();
+  const wire::AdminResponse preview = PreviewRestore(Version{lost.version()}, 1, HistoryName(lost));
+  ASSERT_NE(SetBudget(0.3), 0);
+  EXPECT_THAT(SendRestore(preview, 7).error(), testing::HasSubstr("would also give up"));
+  EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.3);
 }
 
 TEST_F(NodesAheadOfTheStore, HostsKeepALostCutAndStayNamedThoughEverythingElseRestartsAgain) {
@@ -214,12 +225,18 @@ TEST_F(NodesAheadOfTheStore, ALostCutCanBeRestoredThoughItsHoldersHaveRestartedS
   EXPECT_FALSE(StatusAt(coordinators_[0]).store_behind());
 }
 
-TEST_F(KnownBugOfLostVersions, OneThatWasNamedIsForgottenIfTheCoordinatorsRestartWithItsHolders) {
+TEST_F(NodesAheadOfTheStore, ALostCutIsRememberedThoughTheCoordinatorsRestartWithItsHolders) {
   LoseACutAndCountPastIt({Kind::kCoordinator});
+  const wire::LineageTip lost =
+      dynamic_cast<const MeshRole&>(*run_.fleet().role(All(Kind::kGateway)[0])).tip();
   for (const Kind kind : {Kind::kCoordinator, Kind::kMatcher, Kind::kGateway, Kind::kHost})
     Restart(All(kind));
   RunFor(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0), "tariff_serving");
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0);
+  ASSERT_TRUE(RestoreCopy(Version{lost.version()}, 1, HistoryName(lost)).has_changed());
+  RunFor(8s);
+  EXPECT_DOUBLE_EQ(store().newest()->policy().fleet_budget(), 0.396);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
 }
 
 TEST_F(KnownBugOfLostVersions, OneThatOnlyHostsHeldIsForgottenWhenTheyRestart) {

@@ -43,15 +43,19 @@ class Lineage : public testing::Test {
   }
   SnapshotPtr Refill(const SnapshotPtr& kept) {
     wire::State state = RestoredState(kept->state(), Version{leap_ += 1 << 20});
-    EnterRefill(kept->state(), state);
     EnterInHistory(state, "coordinator", "refilled");
     return Snapshot::Make(state).value();
   }
-  SnapshotPtr Restore(const SnapshotPtr& backup) {
+  SnapshotPtr Restore(const SnapshotPtr& backup, const SnapshotPtr& heard = nullptr) {
     wire::State state = RestoredState(backup->state(), Version{leap_ += 1 << 30});
     EnterInHistory(state, "store", "restored");
     state.mutable_change()->set_unix_ms(++unix_ms_);
+    if (heard) GiveUp(heard->state(), state);
+    EnterRestore(random_.Next(), state);
     return Snapshot::Make(state).value();
+  }
+  static bool Supersedes(const Snapshot& stored, const Snapshot& held) {
+    return Replaces(stored.state(), TipOf(held.state()));
   }
 
   const SnapshotPtr first_ = First();
@@ -123,12 +127,22 @@ TEST_F(Lineage, NoChangeIsGivenUpWhateverTheClocksSay) {
   EXPECT_FALSE(Supersedes(*lost, *Change(first_, &run_)));
 }
 
-TEST_F(Lineage, ARestoreGivesUpEarlierChangesButNotOneThatAnOldDiskTakesAfterIt) {
+TEST_F(Lineage, ARestoreAccountsForEarlierChangesButNotOneThatAnOldDiskTakesAfterIt) {
   const SnapshotPtr given_up = Change(first_, &run_);
-  const SnapshotPtr restored = Refill(Change(Restore(first_), &run_));
+  const SnapshotPtr restored = Refill(Restore(first_, given_up));
   EXPECT_TRUE(AccountsFor(*restored, *given_up));
-  EXPECT_TRUE(Supersedes(*restored, *given_up));
-  EXPECT_FALSE(Supersedes(*restored, *Change(given_up, &run_)));
+  for (const int64_t unix_ms : {1, 9000}) {
+    unix_ms_ = unix_ms;
+    EXPECT_FALSE(AccountsFor(*restored, *Change(given_up, &run_)));
+  }
+}
+
+TEST_F(Lineage, OfTwoRestoresThatKnowNothingOfEachOtherNeitherWins) {
+  const SnapshotPtr lower = Change(Restore(first_), &run_);
+  const SnapshotPtr higher = Restore(first_);
+  EXPECT_FALSE(Supersedes(*higher, *lower));
+  EXPECT_FALSE(Supersedes(*lower, *higher));
+  EXPECT_TRUE(AccountsFor(*Restore(lower, higher), *higher));
 }
 
 TEST_F(Lineage, AnApplyThatMakesNoDifferenceDoesNotHideAChangeFromALateRefill) {
@@ -146,26 +160,21 @@ TEST_F(Lineage, AnApplyThatMakesNoDifferenceCostsNoLostChangeItsPlace) {
   EXPECT_TRUE(AccountsFor(*lost, *idle));
 }
 
-// It overwrites the restore's entry, and drops the plan's mark. Its refills have no time at all.
-TEST_F(Lineage, ARestoreStandsAfterAChangeByTheEarlierRelease) {
-  const SnapshotPtr given_up = Change(first_, &run_);
-  leap_ = 1'700'000'000'000;
-  wire::State state = Change(Restore(first_), nullptr)->state();
-  state.mutable_plan()->clear_restored_version();
-  state.mutable_change()->clear_unix_ms();
-  const SnapshotPtr next = Snapshot::Make(state).value();
-  EXPECT_TRUE(AccountsFor(*next, *given_up));
-  EXPECT_TRUE(Supersedes(*next, *given_up));
-}
-
-TEST_F(Lineage, ARefillThatHasForgottenTheReceiptsStillGivesUpNoLaterChange) {
+TEST_F(Lineage, ARefillThatHasForgottenTheReceiptsGivesUpNoChange) {
   SnapshotPtr lost = first_;
   for (int changes = 0; changes < 2 * kRememberedChanges; ++changes) lost = Change(lost, nullptr);
   lost = Refill(lost);
   for (const int64_t unix_ms : {4000, 6000}) {
     unix_ms_ = unix_ms;
-    EXPECT_EQ(Supersedes(*lost, *Change(first_, nullptr)), unix_ms < 5000);
+    EXPECT_FALSE(Supersedes(*lost, *Change(first_, nullptr)));
   }
+}
+
+TEST_F(Lineage, TheLastChangeWithoutARunOutlastsItsReceipt) {
+  const SnapshotPtr held = Change(first_, nullptr);
+  SnapshotPtr next = held;
+  for (int changes = 0; changes < 2 * kRememberedChanges; ++changes) next = Change(next, &run_);
+  EXPECT_TRUE(AccountsFor(*next, *held));
 }
 
 }  // namespace

@@ -540,12 +540,17 @@ class LostModels : public SmallFleet {
     request.mutable_change()->mutable_freeze()->set_model(model);
     return Ask(request);
   }
-  uint64_t NewestStored() {
+  std::vector<wire::Model> Stored() {
     wire::AdminRequest request;
     request.mutable_models();
     const wire::StoredModels stored = Ask(request).models();
-    wire::Model model;
-    return !stored.models().empty() && model.ParseFromString(stored.models(0)) ? model.origin() : 0;
+    std::vector<wire::Model> models;
+    for (const std::string& bytes : stored.models()) models.emplace_back().ParseFromString(bytes);
+    return models;
+  }
+  uint64_t NewestStored() {
+    const std::vector<wire::Model> stored = Stored();
+    return stored.empty() ? 0 : stored[0].origin();
   }
 
   uint64_t model_ = 0;
@@ -570,6 +575,34 @@ TEST_F(LostModels, ARestartedPlannerGetsTheModelFromAColleague) {
   RunFor(8s);
   EXPECT_EQ(InForce(), model_);
   EXPECT_EQ(NewestStored(), model_);
+}
+
+TEST_F(LostModels, ARestoredFreezeMeansTheBackupsModelOfThatNumber) {
+  wire::Model other;
+  other.set_number(model_);
+  other.set_origin(model_);
+  other.add_depths("of the backup");
+  store().RestoreModels(kDefaultProduct, {{model_, other.SerializeAsString()}});
+  store().Restore(
+      Snapshot::Make(RestoredState(store().newest()->state(), Version{uint64_t{1} << 50})).value());
+  RunFor(6s);
+  const std::vector<wire::Model> stored = Stored();
+  ASSERT_EQ(stored.size(), 2) << "gateways take it only under a higher number";
+  EXPECT_THAT(stored[0].depths(), testing::ElementsAre("of the backup"));
+}
+
+TEST_F(LostModels, ThoseOfABackupOutlastTheLeapInNumbers) {
+  const wire::Model first = Stored().back();
+  for (uint64_t step = 0; step <= KeptModels(kDefaultProduct); ++step) {
+    Freeze(step % 2 == 0 ? 0 : model_);
+    RunFor(400ms);
+  }
+  ASSERT_EQ(Stored().size(), KeptModels(kDefaultProduct));
+  store().RestoreModels(kDefaultProduct, {{first.number(), first.SerializeAsString()}});
+  store().Restore(
+      Snapshot::Make(RestoredState(store().newest()->state(), Version{uint64_t{1} << 50})).value());
+  RunFor(6s);
+  EXPECT_TRUE(Freeze(first.origin()).has_changed());
 }
 
 TEST_F(LostModels, AFreezeAtAModelThatTheStoreLacksIsRejected) {

@@ -5,6 +5,7 @@
 #include "lab/sim/simulation.h"
 #include "tariff/admin/text.h"
 #include "tariff/control/coordinator.h"
+#include "tariff/economy/random.h"
 
 namespace tariff {
 
@@ -68,10 +69,21 @@ class SmallFleet : public testing::Test {
   }
   // As `tariff policy restore` does.
   wire::AdminResponse RestoreCopy(Version version, int64_t unix_ms = 1, const std::string& history = "") {
+    const wire::AdminResponse preview = PreviewRestore(version, unix_ms, history);
+    return preview.has_restore() ? SendRestore(preview, Random::Mix(++restores_)) : preview;
+  }
+  wire::AdminResponse SendRestore(const wire::AdminResponse& preview, uint64_t id) {
+    wire::AdminRequest request;
+    *request.mutable_restore() = preview.restore();
+    request.mutable_restore()->set_id(id);
+    return Ask(request);
+  }
+  wire::AdminResponse PreviewRestore(Version version, int64_t unix_ms = 1, const std::string& history = "") {
     wire::AdminRequest request;
     request.mutable_restore()->set_history(history);
     request.mutable_restore()->set_version(Number(version));
     request.mutable_restore()->set_unix_ms(unix_ms);
+    request.mutable_restore()->set_preview(true);
     return Ask(request);
   }
   wire::FleetStatus StatusAt(NodeId node) {
@@ -86,6 +98,7 @@ class SmallFleet : public testing::Test {
 
   lab::sim::Simulation run_;
   const std::vector<NodeId> coordinators_ = All(Kind::kCoordinator);
+  uint64_t restores_ = 0;
 };
 
 }  // namespace tariff

@@ -41,11 +41,11 @@ class LoneCoordinator : public testing::Test, public Network, public Store {
     ++probes_;
     Read(std::move(done));
   }
-  void Swap(Version expected, SnapshotPtr next, Callback<absl::Status> done) override {
-    writes_.push_back({expected, std::move(next), std::move(done)});
+  void Swap(VersionId expected, SnapshotPtr next, Callback<absl::Status> done) override {
+    writes_.push_back({expected.number, std::move(next), std::move(done)});
   }
   void History(Version, int, Callback<absl::StatusOr<std::vector<SnapshotPtr>>>) override {}
-  void SaveModel(const std::string&, uint64_t, std::string, Callback<absl::Status>) override {}
+  void SaveModel(const std::string&, uint64_t, std::string, uint64_t, Callback<absl::Status>) override {}
   void ReadModels(const std::string&, Callback<absl::StatusOr<std::vector<std::string>>>) override {}
   void Watch(Callback<SnapshotPtr> on_version) override { watcher_ = std::move(on_version); }
 

@@ -89,7 +89,8 @@ def assert_serves(fleet, release):
     fleet.tariff("budget", release.roomy_budget)
     matchers = [f"{fleet.ip}:{port}" for port in (7410, 7411)]
     for seat, address in enumerate(matchers):
-        place = ["--cell", "local-0", "--seat", seat] if "cells" in release.policy(1) else ["--region", "local"]
+        has_cells = "cells" in release.policy(1)
+        place = ["--cell", "local-0", "--seat", seat] if has_cells else ["--region", "local"]
         place += ["--listen", address]
         fleet.start(f"matcher{seat}", "matcher", *place, "--coordinators", fleet.coordinator)
     for number in (0, 1):

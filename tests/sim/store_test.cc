@@ -29,7 +29,7 @@ class StoreTest : public ::testing::Test {
   absl::StatusCode Write(uint64_t version) {
     std::vector<absl::StatusCode> codes;
     engine_.Call(kClient, [&](Time) {
-      store_->Swap(Version{version - 1}, State(version),
+      store_->Swap({Version{version - 1}}, State(version),
                    [&](Time, const absl::Status& status) { codes.push_back(status.code()); });
     });
     Wait(3s);

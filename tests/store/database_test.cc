@@ -193,7 +193,7 @@ TEST(Database, AModelThatTheReplayPassesOverIsKept) {
 }
 
 TEST(Database, AProductsModelThatIsLostOrLiesUnderAnotherNameIsNoticed) {
-  const etcd::PutRequest put = WriteModel({"ads", 1}, "model").success(0).put();
+  const etcd::PutRequest put = WriteModel({"ads", 1}, "model", 0).success(0).put();
   const auto under = [&](const std::string& key) {
     Keyspace keys;
     keys.whole = true;
@@ -212,7 +212,7 @@ TEST(Database, AWriteThatTheReplayPassesOverIsKeptBesideAQuotaAlarmAndARefusedOn
     Rpc rpc(members.access());
     const SnapshotPtr refused = MakeVersion(kChanges + 1, "refused", true, kChanges);
     rpc.Await(UrlOf(members.access().members[0], Port::kClient), kTxn,
-              WriteVersion(Version{kChanges}, *refused, 1))
+              WriteVersion({Version{kChanges}}, *refused, 1))
         .IgnoreError();
     SetAlarm(members, etcd::AlarmRequest::DEACTIVATE);
     client.Append("skipped");

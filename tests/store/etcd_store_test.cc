@@ -9,6 +9,7 @@
 #include "tariff/store/guard/desk.h"
 #include "tariff/store/guard/upkeep.h"
 #include "tariff/store/schema.h"
+#include "tariff/store/seal.h"
 
 namespace tariff::store {
 namespace {
@@ -98,7 +99,7 @@ TEST(EtcdStore, KeepsTheLatestModelsAndNeverReplacesOne) {
   EXPECT_TRUE(client.SaveModel(1, "a").ok());
   EXPECT_TRUE(client.SaveModel(2, "b").ok());
   EXPECT_TRUE(absl::IsAlreadyExists(client.SaveModel(2, "other")));
-  EXPECT_TRUE(client.SaveModel(1 + KeptModels(kDefaultProduct), "c").ok());
+  EXPECT_TRUE(client.SaveModel(1000, "c", "default", 2).ok());
   EXPECT_THAT(client.Models(), testing::ElementsAre("c", "b"));
 }
 
@@ -108,10 +109,41 @@ TEST(EtcdStore, EachProductNumbersAndKeepsItsOwnModels) {
   Client client(members.access());
   for (const char* product : {"default", "ads", "ads-2"})
     EXPECT_TRUE(client.SaveModel(1, product, product).ok());
-  EXPECT_TRUE(client.SaveModel(1 + KeptModels("ads"), "newer", "ads").ok());
+  EXPECT_TRUE(client.SaveModel(2, "newer", "ads", 2).ok());
   EXPECT_THAT(client.Models("ads"), testing::ElementsAre("newer"));
   EXPECT_THAT(client.Models("ads-2"), testing::ElementsAre("ads-2"));
   EXPECT_THAT(client.Models(), testing::ElementsAre("default"));
+}
+
+SnapshotPtr Marked(uint64_t number, uint64_t mark, size_t padding) {
+  wire::State state = MakeVersion(number, Noise(padding), false)->state();
+  state.set_mark(mark);
+  return Snapshot::Make(state).value();
+}
+
+TEST(EtcdStore, AWriteFailsOnAnotherVersionOfTheNumberThatItExpects) {
+  Members members(1);
+  members.Create();
+  Client client(members.access());
+  Rpc rpc(members.access());
+  uint64_t number = 0;
+  uint64_t stored = 0;
+  // The longer versions are stored packed.
+  for (const size_t padding : {0, 200'000}) {
+    for (const uint64_t mark : {uint64_t{7}, UINT64_MAX - 1}) {
+      ASSERT_TRUE(client.Swap(number, Marked(number + 1, mark, padding), stored).ok());
+      stored = mark;
+      ++number;
+      for (const uint64_t other : {uint64_t{0}, mark - 1, mark + 1})
+        EXPECT_TRUE(absl::IsFailedPrecondition(client.Swap(number, Marked(number + 1, 9, padding), other)));
+    }
+    // As release 0.4.0 stores it.
+    const etcd::TxnRequest former =
+        WriteValue(kStateKey, Sealed(Marked(number, stored, padding)->Record(), number));
+    ASSERT_TRUE(rpc.Await(UrlOf(members.access().members[0], Port::kClient), kTxn, former, 30s).ok());
+    EXPECT_TRUE(absl::IsFailedPrecondition(client.Swap(number, Marked(number + 1, 9, padding), 8)));
+  }
+  EXPECT_TRUE(client.Swap(number, Marked(number + 1, 9, 0), stored).ok());
 }
 
 TEST(EtcdStore, ARepeatedWriteKnowsItsOwnSuccessAfterLaterWrites) {

@@ -80,8 +80,8 @@ absl::StatusOr<SnapshotPtr> Client::Read() {
   return Await<absl::StatusOr<SnapshotPtr>>([&](auto done) { store_->Read(done); });
 }
 
-absl::Status Client::Swap(uint64_t expected, const SnapshotPtr& next) {
-  return Await<absl::Status>([&](auto done) { store_->Swap(Version{expected}, next, done); });
+absl::Status Client::Swap(uint64_t expected, const SnapshotPtr& next, uint64_t mark) {
+  return Await<absl::Status>([&](auto done) { store_->Swap({Version{expected}, mark}, next, done); });
 }
 
 std::vector<SnapshotPtr> Client::History(uint64_t at_most, int limit) {
@@ -93,8 +93,10 @@ std::vector<SnapshotPtr> Client::History(uint64_t at_most, int limit) {
   return history.value_or(std::vector<SnapshotPtr>());
 }
 
-absl::Status Client::SaveModel(uint64_t number, const std::string& bytes, const std::string& product) {
-  return Await<absl::Status>([&](auto done) { store_->SaveModel(product, number, bytes, done); });
+absl::Status Client::SaveModel(uint64_t number, const std::string& bytes, const std::string& product,
+                               uint64_t oldest_kept) {
+  return Await<absl::Status>(
+      [&](auto done) { store_->SaveModel(product, number, bytes, oldest_kept, done); });
 }
 
 std::vector<std::string> Client::Models(const std::string& product) {
@@ -117,7 +119,8 @@ void Client::Append(const std::string& mark, bool by_operator) {
   absl::Status status;
   EXPECT_TRUE(Eventually([&] {
     status =
-        Swap(number, MakeVersion(number + 1, mark, by_operator, last ? last->state().change().version() : 0));
+        Swap(number, MakeVersion(number + 1, mark, by_operator, last ? last->state().change().version() : 0),
+             IdOf(last).mark);
     return status.ok() || (absl::IsAborted(status) && MarkOf(Newest()) == mark);
   })) << status;
 }

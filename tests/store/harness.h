@@ -36,8 +36,9 @@ class Client {
   explicit Client(const StoreAccess& access);
 
   absl::StatusOr<SnapshotPtr> Read();
-  absl::Status Swap(uint64_t expected, const SnapshotPtr& next);
-  absl::Status SaveModel(uint64_t number, const std::string& bytes, const std::string& product = "default");
+  absl::Status Swap(uint64_t expected, const SnapshotPtr& next, uint64_t mark = 0);
+  absl::Status SaveModel(uint64_t number, const std::string& bytes, const std::string& product = "default",
+                         uint64_t oldest_kept = 0);
   Store& store() { return *store_; }
 
   // These retry until the store is available.

@@ -183,6 +183,35 @@ TEST(Backup, NeverReplacesOneOfALaterVersion) {
   EXPECT_EQ(ReadFile(file).value(), saved);
 }
 
+TEST(Backup, NeverReplacesAFileThatItCannotRead) {
+  Members members(1);
+  members.Create();
+  const auto file = members.folder() / "backup";
+  ASSERT_TRUE(WriteFile(file, "what is left of the only backup").ok());
+  EXPECT_THAT(Why(Backup(members.access(), file)), HasSubstr("is damaged, or is not a backup"));
+  // Permissions would not stop root.
+  std::filesystem::resize_file(file, uint64_t{513} << 20);
+  EXPECT_THAT(Why(Backup(members.access(), file)), HasSubstr("cannot be read"));
+  std::filesystem::resize_file(file, 0);
+  EXPECT_TRUE(Backup(members.access(), file).ok());
+}
+
+TEST(Backup, NeverReplacesOneWithAChangeThatTheStoreHasCountedPast) {
+  Members members(1);
+  const auto file = members.folder() / "backup";
+  const auto back_up = [&](uint64_t number) {
+    members.Create();
+    wire::State state = MakeVersion(number)->state();
+    state.mutable_lineage()->add_runs(number);
+    state.mutable_lineage()->add_run_versions(number);
+    EXPECT_TRUE(Client(members.access()).Swap(0, Snapshot::Make(state).value()).ok());
+    return Backup(members.access(), file);
+  };
+  ASSERT_TRUE(back_up(5).ok());
+  members.KillAll(Members::kEmpty);
+  EXPECT_THAT(Why(back_up(9)), HasSubstr("a change that the store has lost"));
+}
+
 TEST(Recover, IsNeededToDropAMemberFromTheList) {
   Members members(2);
   members.Create();

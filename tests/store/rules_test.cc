@@ -575,5 +575,28 @@ TEST(Rules, AGenerationWithoutALeaderStandsWhereItsOriginStood) {
   EXPECT_EQ(PositionOf(founding, 2, 4).generation(), 7);
 }
 
+// Three waiting members, each with a generation and the recoveries behind it. The first has the highest.
+Action DecideAfter(const std::vector<std::pair<uint64_t, std::vector<uint64_t>>>& logs) {
+  View view;
+  for (const auto& [generation, recoveries] : logs) {
+    Report& report = view.self.has_position() ? view.peers.emplace_back() : view.self;
+    for (const char* member : {"0", "1", "2"}) report.add_members(member);
+    report.set_address(std::to_string(view.peers.size()));
+    report.set_phase(Report::WAITING);
+    wire::Founding founding;
+    founding.set_generation(generation);
+    founding.mutable_recoveries()->Add(recoveries.begin(), recoveries.end());
+    *report.mutable_position() = PositionOf(founding, 2, 9);
+  }
+  return Decide(view);
+}
+
+TEST(Recoveries, AHigherGenerationAloneDoesNotUndoOneThatItKnowsNothingOf) {
+  EXPECT_EQ(DecideAfter({{900, {1}}, {500, {2}}, {500, {2}}}).kind, Action::kWait);
+  EXPECT_EQ(DecideAfter({{900, {}}, {900, {}}, {500, {2}}}).kind, Action::kWait);
+  EXPECT_EQ(DecideAfter({{900, {2}}, {900, {2}}, {500, {1}}}).kind, Action::kFound);
+  EXPECT_EQ(DecideAfter({{900, {1, 2}}, {500, {1}}, {3, {}}}).kind, Action::kFound);
+}
+
 }  // namespace
 }  // namespace tariff::store

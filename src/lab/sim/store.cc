@@ -26,7 +26,7 @@ class StoreCluster::Client final : public Store {
     Call<absl::StatusOr<SnapshotPtr>>([&cluster = cluster_] { return cluster.newest(); }, std::move(done));
   }
 
-  void Swap(Version expected, SnapshotPtr next, Callback<absl::Status> done) override {
+  void Swap(VersionId expected, SnapshotPtr next, Callback<absl::Status> done) override {
     const Write write{expected, std::move(next)};
     Call<absl::Status>([&cluster = cluster_, write] { return cluster.Commit(write); }, std::move(done),
                        write);
@@ -43,12 +43,12 @@ class StoreCluster::Client final : public Store {
                   [&cluster = cluster_, watcher](Time) { cluster.watchers_.push_back(watcher); });
   }
 
-  void SaveModel(const std::string& product, uint64_t number, std::string bytes,
+  void SaveModel(const std::string& product, uint64_t number, std::string bytes, uint64_t oldest_kept,
                  Callback<absl::Status> done) override {
-    const auto save = [&all = cluster_.models_, product, number, bytes = std::move(bytes)] {
+    const auto save = [&all = cluster_.models_, product, number, oldest_kept, bytes = std::move(bytes)] {
       auto& models = all[product];
       if (!models.emplace(number, bytes).second) return absl::AlreadyExistsError("the number is taken");
-      std::erase_if(models, [&](const auto& model) { return model.first + KeptModels(product) <= number; });
+      models.erase(models.begin(), models.lower_bound(oldest_kept));
       return absl::OkStatus();
     };
     Call<absl::Status>(save, std::move(done));
@@ -219,9 +219,7 @@ std::optional<Duration> StoreCluster::Route(MachineId client) const {
 }
 
 absl::Status StoreCluster::Commit(const Write& write) {
-  if (write.expected != (versions_.empty() ? Version{} : versions_.back()->version())) {
-    return absl::AbortedError("another version came first");
-  }
+  if (write.expected != IdOf(newest())) return absl::AbortedError("another version came first");
   versions_.push_back(write.next);
   Notify();
   return absl::OkStatus();

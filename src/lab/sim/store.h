@@ -28,6 +28,9 @@ class StoreCluster {
   void LoseDisk(MachineId member);
   // While the members are down: they will return with this as their newest version.
   void Restore(SnapshotPtr restored) { versions_.push_back(std::move(restored)); }
+  void RestoreModels(std::string_view product, std::map<uint64_t, std::string> models) {
+    models_[std::string(product)] = std::move(models);
+  }
   // All return with only the first `kept` versions, and no models.
   void Rewind(size_t kept) {
     versions_.resize(kept);
@@ -48,7 +51,7 @@ class StoreCluster {
     Instant catching_up_since = kEndOfTime;
   };
   struct Write {
-    Version expected{};
+    VersionId expected;
     SnapshotPtr next;
   };
   struct Watcher {

@@ -28,7 +28,9 @@ MeshCoordinator::MeshCoordinator(CoordinatorConfig config, Network& network, Sto
     : MeshRole(network, HelloOf(config), config.seed),
       config_(std::move(config)),
       store_(store, config_.new_fleet,
-             [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); }),
+             {[this](Time now, uint64_t identity) { return quorum_.CheckShared(now, identity); },
+              [this](Time now, const SnapshotPtr& first) { TakeUpSaved(now, *first); },
+              [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); }}),
       quorum_(*this, network, config_.name, config_.region, config_.peers.size()),
       learning_(*this, store, config_.name, config_.learning),
       desk_(network, store, store_, quorum_, learning_, reports_),
@@ -119,7 +121,7 @@ void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, wire::Messa
 
 void MeshCoordinator::OnReadRequest(Time now, LinkId link, const wire::ReadRequest& request) {
   // A node that has restarted may have had either history, so neither is sure to be as new.
-  if (refill_.OtherHistory()) return;
+  if (refill_.AwaitsChoice()) return;
   store_.Read(now, [this, link, request](Time /*at*/, const absl::StatusOr<SnapshotPtr>& read) {
     if (read.ok() && *read && !store_.Behind()) quorum_.Answer(link, request, **read);
   });
@@ -130,9 +132,14 @@ void MeshCoordinator::OnReadRequest(Time now, LinkId link, const wire::ReadReque
 void MeshCoordinator::OnVersion(Time now) {
   if (!store_.known() && version() > Version{1}) first_version_at_ = now;
   store_.Know(snapshot());
+  refill_.OnVersion();
   election_.OnVersion(now, *snapshot());
   const uint64_t change = snapshot()->state().change().version();
-  if (std::exchange(change_version_, change) != change) changed_at_ = now;
+  if (std::exchange(change_version_, change) != change) {
+    changed_at_ = now;
+    // Before its word counts towards an acknowledgement.
+    if (config_.save) config_.save(*snapshot());
+  }
   if (changed_at_ == now && ChangeMayIdleLanes(now)) tick_at_ = now;
   stages_.Adopt(snapshot());
   quorum_.OnVersion(now);
@@ -153,7 +160,8 @@ void MeshCoordinator::DoRound(Time now) {
   store_.SetProbers(HearsPlanner(now) ? quorum_.others() + 1 : 1);
   store_.Tick(now);
   TakeOffer(now);
-  if (IsOutsideHistory() && now >= shown_at_ + kHeardWithin) ShowVersion(now);
+  if (now >= shown_at_ + kHeardWithin && (IsOutsideHistory() || quorum_.HearsAnotherHistory(now)))
+    ShowVersion(now);
   if (slept_on_ && now >= resumed_at_ + kHeardWithin) {
     slept_on_ = nullptr;
     OfferVersion();
@@ -171,16 +179,20 @@ void MeshCoordinator::DoRound(Time now) {
   }
   if (!ChangeUnderWay(now)) unopposed_at_ = now;
   if (writing_ || draining_) return;
-  if (const std::optional<Version> stored = store_.Behind()) {
+  if (store_.Behind()) {
     // A colleague's state that is on offer may be newer.
-    std::optional<wire::State> next = offered_ ? std::nullopt : refill_.Propose(now);
+    std::optional<wire::State> next = offered_ || !reaches_store ? std::nullopt : refill_.Propose(now);
     if (!next) return;
     tenure_.Claim(*next);
     rolls_.Sign(now, *next);
-    return Write(now, *stored, *std::move(next));
+    writing_ = true;
+    return store_.Replace(now, *std::move(next), [this](Time, const absl::Status&) { writing_ = false; });
   }
   // A version that cannot be released would only hold up the nodes that catch up from the store.
-  if (snapshot() && CanWrite(now)) Govern(now);
+  if (!snapshot() || !CanWrite(now)) return;
+  if (std::optional<wire::State> next = refill_.StoreRoutersCopy())
+    return Write(now, version(), *std::move(next));
+  Govern(now);
 }
 
 void MeshCoordinator::OnPeerState(Time now, SnapshotPtr state) {
@@ -188,9 +200,16 @@ void MeshCoordinator::OnPeerState(Time now, SnapshotPtr state) {
   TakeOffer(now);
 }
 
+// It then acts as if it had never been restarted.
+void MeshCoordinator::TakeUpSaved(Time now, const Snapshot& first) {
+  const SnapshotPtr saved = config_.load ? config_.load(first.state().fleet()) : nullptr;
+  if (saved && SurelyLacks(first.state(), TipOf(saved->state()))) Adopt(now, saved);
+}
+
 void MeshCoordinator::TakeOffer(Time now) {
   if (!offered_ || (!snapshot() && !store_.EverReached() && now - started_at_ < kStoreFirst)) return;
   const SnapshotPtr offered = std::exchange(offered_, nullptr);
+  if (!snapshot()) TakeUpSaved(now, *offered);
   if (store_.IsFork(*offered)) {
     ShowVersion(now);
   } else {

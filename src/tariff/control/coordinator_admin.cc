@@ -38,7 +38,8 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
   }
   // Routers may hold a change that the store has lost, and to make another first would fork the history. A
   // cut would also leave nothing to the matchers that have yet to report.
-  if (request.has_change() && snapshot() && now < std::max(warm_at_, first_version_at_ + kWarmUp) &&
+  if ((request.has_change() || request.has_restore()) && snapshot() &&
+      now < std::max(warm_at_, first_version_at_ + kWarmUp) &&
       (now < warm_at_ - kWarmUp + kHeardWithin || ShareHeard(now) < 1))
     return fail(absl::UnavailableError("the coordinator has yet to hear every region"));
   if (request.has_restore()) return Restore(now, link, caller.name, request);
@@ -47,23 +48,55 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
   if (desk_.changing() && !was_changing) Share(now, Audience::kAll);
 }
 
+Refill::Claims MeshCoordinator::LostVersions(Time now) const {
+  Refill::Claims claims = ahead_.Tips();
+  const wire::FleetStatus status = Status(now);
+  for (const wire::FleetStatus::Laggard& node : status.laggards()) {
+    // Of a host's, only the number is known.
+    const auto is_claimed = [&](const auto& claim) { return claim.second.version() == node.version(); };
+    if (!node.ahead() || std::ranges::any_of(claims, is_claimed) || refill_.OtherHistory()) continue;
+    claims[node.name()].set_version(node.version());
+    claims[node.name()].set_change(node.version());
+  }
+  return claims;
+}
+
 void MeshCoordinator::Restore(Time now, LinkId link, const std::string& author,
                               const wire::AdminRequest& request) {
-  absl::StatusOr<wire::State> next = refill_.Restore(now, request.restore(), author, ahead_.Tips());
-  if (!next.ok()) return desk_.Respond(link, request.tag(), FailedResponse(next.status()));
-  tenure_.Claim(*next);
-  rolls_.Sign(now, *next);
-  wire::Message done;
-  done.mutable_admin_response()->set_tag(request.tag());
-  done.mutable_admin_response()->mutable_changed()->set_version(next->version());
-  store_.Swap(now, store_.Behind().value_or(version()), *std::move(next),
-              [this, link, done](Time, const absl::Status& stored) {
-                const wire::AdminResponse& response = done.admin_response();
-                if (stored.ok()) return quorum_.SendAfter(Version{response.changed().version()}, link, done);
-                desk_.Respond(link, response.tag(),
-                              FailedResponse(absl::UnavailableError(absl::StrCat(
-                                  "the store did not confirm the restore: ", stored.message()))));
-              });
+  const wire::AdminRequest::Restore& restore = request.restore();
+  const auto fail = [this, link, tag = request.tag()](const absl::Status& why) {
+    desk_.Respond(link, tag, FailedResponse(why));
+  };
+  const auto acknowledge = [this, link, tag = request.tag()](Version stored) {
+    wire::Message done;
+    done.mutable_admin_response()->set_tag(tag);
+    done.mutable_admin_response()->mutable_changed()->set_version(Number(stored));
+    quorum_.SendAfter(stored, link, std::move(done));
+  };
+  if (restore.preview()) {
+    const absl::StatusOr<Refill::Request> terms = refill_.Preview(now, restore, LostVersions(now));
+    if (!terms.ok()) return fail(terms.status());
+    wire::AdminResponse response;
+    *response.mutable_restore() = *terms;
+    return desk_.Respond(link, request.tag(), std::move(response));
+  }
+  if (restore.id() == 0) {
+    return fail(absl::FailedPreconditionError(
+        "this `tariff` is older than the coordinator, and its restore could undo later changes; upgrade it"));
+  }
+  if (snapshot() && HasRestore(snapshot()->state(), restore.id()))
+    return acknowledge(VersionOfRestore(snapshot()->state(), restore.id()));
+  absl::StatusOr<wire::State> next = refill_.Restore(now, restore, author, LostVersions(now));
+  if (!next.ok()) return fail(next.status());
+  if (next->plan().planner().empty()) {
+    tenure_.Claim(*next);
+    rolls_.Sign(now, *next);
+  }
+  const Version restored{next->version()};
+  store_.Replace(now, *std::move(next), [=](Time, const absl::Status& stored) {
+    if (stored.ok()) return acknowledge(restored);
+    fail(absl::UnavailableError(absl::StrCat("the store did not confirm the restore: ", stored.message())));
+  });
 }
 
 wire::FleetStatus MeshCoordinator::Status(Time now, const std::string& product) const {

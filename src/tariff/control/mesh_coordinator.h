@@ -75,7 +75,10 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
       if (restored && restored->state().fleet() == state->state().fleet()) OnPeerState(now, state);
       return;
     }
-    AccountsFor(*state, *snapshot()) ? OnPeerState(now, state) : refill_.KeepRoutersCopy(state);
+    if (AccountsFor(*state, *snapshot())) return OnPeerState(now, state);
+    // The store has only to pass its number.
+    if (Replaces(snapshot()->state(), TipOf(state->state()))) return store_.Weigh(now, state);
+    refill_.KeepRoutersCopy(state);
   }
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) override;
@@ -108,6 +111,9 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     beat.set_reaches_control(peer.Is(wire::Hello::COORDINATOR) ? store_.Reachable(now) : AnswersReads(now));
     beat.set_apart(!quorum_.HearsMajority(now));
     beat.set_vouches(quorum_.caught_up() && !IsOutsideHistory());
+    if (!peer.Is(wire::Hello::COORDINATOR)) return;
+    *beat.mutable_tip() = tip();
+    beat.set_store(store_.Identity(now));
   }
   Time NextTick() const override { return std::min(NextRound(), leasing_.NextWake()); }
   void OnTick(Time now) override {
@@ -136,6 +142,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     election_.Restart(now);
     warm_at_ = now + kWarmUp;
   }
+  void TakeUpSaved(Time now, const Snapshot& first);
   void TakeOffer(Time now);
   // Only higher numbers are offered unasked. Its colleagues can now refill the store, or stop writing to it.
   void ShowVersion(Time now) {
@@ -155,6 +162,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     store_.Swap(now, expected, std::move(next), [this](Time, const absl::Status&) { writing_ = false; });
   }
   void Restore(Time now, LinkId link, const std::string& author, const wire::AdminRequest& request);
+  Refill::Claims LostVersions(Time now) const;
   void Govern(Time now);
   void MakeDueChange(Time now);
   std::optional<wire::ChangeRequest> FindElapsed(Time now);

@@ -1,10 +1,12 @@
 #include "tariff/control/product_desk.h"
 
+#include <cstring>
 #include <utility>
 
 #include "tariff/control/store_link.h"
 #include "tariff/learn/model.h"
 #include "tariff/learn/sample.h"
+#include "tariff/policy/digest.h"
 
 namespace tariff {
 namespace {
@@ -12,6 +14,17 @@ namespace {
 constexpr Duration kStoreRetry = std::chrono::seconds(1);
 // A router's word must not use up the numbers.
 constexpr uint64_t kMostNumber = uint64_t{1} << 31;
+
+// After a restore two models can have one number, so each is marked by what it says.
+void Mark(wire::Model& model) {
+  wire::Model contents = model;
+  contents.clear_number();
+  contents.clear_origin();
+  contents.clear_mark();
+  uint64_t mark = 0;
+  std::memcpy(&mark, Digest({contents.SerializeAsString()}).data(), sizeof mark);
+  model.set_mark(mark);
+}
 
 }  // namespace
 
@@ -35,7 +48,10 @@ void ProductDesk::OnMessage(Time now, const Peer& from, wire::Learning&& learnin
   }
   wire::Observations& observations = *learning.mutable_observations();
   const uint64_t theirs = observations.model();
-  const uint64_t heard = std::max(theirs, observations.highest_model());
+  // A node that has another model of this number takes only a higher one.
+  const bool twin = theirs == model_.number() && observations.model_mark() != 0 && model_.mark() != 0 &&
+                    observations.model_mark() != model_.mark();
+  const uint64_t heard = std::max(theirs + (twin ? 1 : 0), observations.highest_model());
   if (heard < kMostNumber) highest_ = std::max(highest_, heard);
   learner_ ? learner_->Add(now, std::move(observations)) : outbox_.Add(observations);
 
@@ -50,6 +66,7 @@ void ProductDesk::OnMessage(Time now, const Peer& from, wire::Learning&& learnin
 void ProductDesk::TakeUp(const wire::Model& model) {
   if (model.number() <= model_.number() || !CheckModel(model).ok()) return;
   model_ = model;
+  if (model_.mark() == 0) Mark(model_);
   highest_ = std::max(highest_, model.number());
 }
 
@@ -58,7 +75,7 @@ void ProductDesk::PassUp(Time now, const Peer* to) {
   if (!Fitting()) learner_.reset();
   stored_.reset();
   outbox_.pending().set_highest_model(highest_);
-  if (to != nullptr) outbox_.Send(now, mesh_, *to, model_.number());
+  if (to != nullptr) outbox_.Send(now, mesh_, *to, model_);
 }
 
 void ProductDesk::Lead(Time now, Turn& turn) {
@@ -78,20 +95,31 @@ void ProductDesk::Lead(Time now, Turn& turn) {
   if (highest_ > model_.number() && AskColleagues(now)) return;
 
   const wire::Policy::Learning& settings = pipeline_->learning();
-  if (settings.has_frozen_model() && settings.frozen_model() != model_.origin()) {
-    if (settings.frozen_model() == 0) return Publish({});
-    const auto kept = std::ranges::find(*stored_, settings.frozen_model(), &wire::Model::origin);
-    if (kept != stored_->end()) return Publish(*kept);
-    guidance_.mutable_status()->set_missing_model(settings.frozen_model());
+  if (settings.has_frozen_model()) {
+    const uint64_t frozen = settings.frozen_model();
+    if (frozen == 0 && model_.origin() != 0) return Publish({});
+    const wire::Model* kept = frozen == 0 ? nullptr : Stored(frozen);
+    if (kept != nullptr && (frozen != model_.origin() || kept->mark() != model_.mark()))
+      return Publish(*kept);
+    if (frozen != model_.origin()) guidance_.mutable_status()->set_missing_model(frozen);
   }
   if (better && !settings.has_frozen_model() && !settings.off()) {
     better->set_origin(highest_ + 1);
     return Publish(*std::move(better));
   }
   // The store has lost what the fleet uses, or the fleet uses what the store has never had.
-  if (highest_ > (stored_->empty() ? 0 : stored_->front().number())) {
-    Publish(model_);
-  }
+  const wire::Model& newest = stored_->empty() ? wire::Model::default_instance() : stored_->front();
+  if (highest_ == newest.number() && model_.mark() == newest.mark()) return;
+  wire::Model again = model_;
+  const wire::Model* namesake = model_.origin() == 0 ? nullptr : Stored(model_.origin());
+  if (namesake != nullptr && namesake->mark() != model_.mark()) again.set_origin(highest_ + 1);
+  Publish(std::move(again));
+}
+
+const wire::Model* ProductDesk::Stored(uint64_t origin) const {
+  if (!stored_) return nullptr;
+  const auto found = std::ranges::find(*stored_, origin, &wire::Model::origin);
+  return found == stored_->end() ? nullptr : &*found;
 }
 
 // A planner that has restarted beside a refilled store has the model from nowhere else. Whoever gets
@@ -117,6 +145,7 @@ void ProductDesk::Load() {
                          wire::Model model;
                          if (!model.ParseFromString(bytes)) continue;
                          highest_ = std::max(highest_, model.number());
+                         if (model.mark() == 0) Mark(model);
                          if (CheckModel(model).ok()) TakeUp(stored_->emplace_back(std::move(model)));
                        }
                      });
@@ -125,8 +154,12 @@ void ProductDesk::Load() {
 void ProductDesk::Publish(wire::Model model) {
   model.set_number(highest_ + 1);
   if (pipeline_->name() != kDefaultProduct) model.set_product(pipeline_->name());
+  Mark(model);
+  // Numbers leap after a restore, so old models go by count.
+  const size_t others = KeptModels(pipeline_->name()) - 1;
+  const uint64_t oldest_kept = stored_ && stored_->size() >= others ? (*stored_)[others - 1].number() : 0;
   store_free_at_ = kNever;
-  store_->SaveModel(pipeline_->name(), model.number(), model.SerializeAsString(),
+  store_->SaveModel(pipeline_->name(), model.number(), model.SerializeAsString(), oldest_kept,
                     [this, model](Time at, const absl::Status& status) {
                       store_free_at_ = status.ok() ? at : at + kStoreRetry;
                       if (!status.ok()) return stored_.reset();

@@ -50,6 +50,8 @@ class ProductDesk {
   // Returns whether answers may still come.
   bool AskColleagues(Time now);
   void Publish(wire::Model model);
+  // The newest stored model of that origin, or null.
+  const wire::Model* Stored(uint64_t origin) const;
   void TakeUp(const wire::Model& model);
 
   MeshRole& mesh_;

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/strings/str_cat.h"
 #include "tariff/mesh/read_proof.h"
+#include "tariff/policy/lineage.h"
 
 namespace tariff {
 namespace {
@@ -35,17 +37,46 @@ bool Quorum::CanPoll(Time now) const {
   return answering + (caught_up() ? 1 : 0) >= Majority();
 }
 
-Quorum::Assent Quorum::HoldsNewest(Time now, Time since, Version newest) const {
+Quorum::Assent Quorum::HoldsNewest(Time now, Time since, Version newest, const Snapshot& kept) const {
   size_t assenting = 1;
   size_t vouching = caught_up() ? 1 : 0;
   for (const auto& [name, word] : Words(now)) {
-    if (Version{word->version()} > newest) return Assent::kContradicted;
+    if (Version{word->version()} > newest || !Replaces(kept.state(), word->tip()))
+      return Assent::kContradicted;
     if (word->echo_us() < Stamp(since)) continue;
     ++assenting;
     vouching += word->vouches() ? 1 : 0;
   }
   if (assenting >= size()) return Assent::kAll;
   return vouching >= Majority() ? Assent::kMajority : Assent::kFew;
+}
+
+std::map<std::string, wire::LineageTip> Quorum::Tips(Time now) const {
+  std::map<std::string, wire::LineageTip> tips;
+  for (const auto& [name, word] : Words(now)) tips[name] = word->tip();
+  return tips;
+}
+
+bool Quorum::HearsAnotherHistory(Time now) const {
+  return mesh_.snapshot() && std::ranges::any_of(Words(now), [&](const auto& word) {
+           return DivergesFrom(*mesh_.snapshot(), word.second->tip());
+         });
+}
+
+absl::Status Quorum::CheckShared(Time now, uint64_t store) const {
+  size_t sharing = 1;
+  std::string other;
+  for (const auto& [name, word] : Words(now)) {
+    if (word->store() == store) {
+      ++sharing;
+    } else if (word->store() != 0) {
+      other = name;
+    }
+  }
+  if (other.empty() || sharing > size() / 2) return absl::OkStatus();
+  return absl::UnavailableError(
+      absl::StrCat(name_, " and ", other,
+                   " use different stores; give all coordinators the same --store and --store-prefix"));
 }
 
 void Quorum::OnVersion(Time now) {
@@ -91,16 +122,26 @@ bool Quorum::AreOneRegion(const std::set<std::string>& names) const {
   return std::ranges::any_of(regions, [&](const auto& region) { return region.second == names; });
 }
 
+// A colleague's number may be of another history. Its last change must be one of this coordinator's, and no
+// earlier than the version's.
+bool Quorum::Holds(const wire::Beat& word, const Snapshot& version) const {
+  if (Version{word.version()} < version.version()) return false;
+  return !word.has_tip() || (word.tip().change() >= TipOf(version.state()).change() &&
+                             AccountsFor(mesh_.snapshot()->state(), word.tip()));
+}
+
 void Quorum::Release(Time now) {
   if (unreleased_.empty()) return;
-  std::vector<Version> held = {mesh_.version()};
-  for (const auto& [name, word] : Words(now)) held.push_back(Version{word->version()});
-  std::ranges::sort(held, std::greater());
-  // Nothing is older than the first version, so a new fleet need not wait.
-  const Version by_half = std::max(held.size() >= Half() ? held[Half() - 1] : Version{}, Version{1});
-  if (unreleased_.front()->version() > by_half) return;
-  for (; !unreleased_.empty() && unreleased_.front()->version() <= by_half; unreleased_.pop_front())
-    released_ = unreleased_.front();
+  const std::map<std::string, const wire::Beat*> words = Words(now);
+  const auto newest = std::find_if(unreleased_.rbegin(), unreleased_.rend(), [&](const SnapshotPtr& version) {
+    const size_t holders =
+        std::ranges::count_if(words, [&](const auto& word) { return Holds(*word.second, *version); });
+    // Nothing is older than the first version, so a new fleet need not wait.
+    return holders + 1 >= Half() || version->version() == Version{1};
+  });
+  if (newest == unreleased_.rend()) return;
+  released_ = *newest;
+  unreleased_.erase(unreleased_.begin(), newest.base());
   mesh_.OfferVersion();
   for (Waiting& waiting : std::exchange(waiting_, {}))
     SendAfter(waiting.version, waiting.link, std::move(waiting.message));
@@ -145,9 +186,10 @@ void Quorum::OnColleagueMessage(Time now, const Peer& colleague, const wire::Mes
     wire::Message reply;
     reply.mutable_read_reply()->set_id(message.read_request().id());
     reply.mutable_read_reply()->set_version(Number(mesh_.version()));
+    *reply.mutable_read_reply()->mutable_tip() = mesh_.tip();
     mesh_.Send(colleague, std::move(reply));
   } else if (message.has_read_reply() && message.read_reply().id() == poll_id_ && !served_.empty()) {
-    answered_.insert(colleague.hello.name());
+    answers_[colleague.hello.name()] = message.read_reply().tip();
     found_ = std::max(found_, Version{message.read_reply().version()});
     FinishPoll(now);
   }
@@ -162,27 +204,36 @@ void Quorum::StartPoll(Time now) {
   served_ = std::exchange(next_, {});
   ++poll_id_;
   began_at_ = now;
-  answered_.clear();
+  answers_.clear();
   found_ = {};
   if (served_.empty()) return;
   AskColleagues(now);
   FinishPoll(now);
 }
 
+std::set<std::string> Quorum::Answered() const {
+  std::set<std::string> answered;
+  for (const auto& [name, tip] : answers_) {
+    if (mesh_.snapshot() && Replaces(mesh_.snapshot()->state(), tip)) answered.insert(name);
+  }
+  return answered;
+}
+
 void Quorum::AskColleagues(Time now) {
+  const std::set<std::string> answered = Answered();
   asked_at_ = now;
   wire::Message message;
   message.mutable_read_request()->set_id(poll_id_);
   for (const Peer* peer : mesh_.coordinators()) {
-    if (!answered_.contains(peer->hello.name())) mesh_.SendCopy(*peer, message);
+    if (!answered.contains(peer->hello.name())) mesh_.SendCopy(*peer, message);
   }
 }
 
 bool Quorum::IsPartial(Time now) const {
-  if (!caught_up() || answered_.size() + 1 < Half() || CanPoll(now)) return false;
+  std::set<std::string> half = Answered();
+  if (!caught_up() || half.size() + 1 < Half() || CanPoll(now)) return false;
   // The others may only be slow to link.
   if (now < started_at_ + kWordLasts) return false;
-  std::set<std::string> half = answered_;
   half.insert(name_);
   const auto is_met = [&](const std::string& name) {
     return std::ranges::any_of(members_, [&](const auto& member) { return member.second.name == name; });
@@ -191,7 +242,7 @@ bool Quorum::IsPartial(Time now) const {
 }
 
 void Quorum::FinishPoll(Time now) {
-  const bool partial = answered_.size() + (caught_up() ? 1 : 0) < Majority();
+  const bool partial = Answered().size() + (caught_up() ? 1 : 0) < Majority();
   if ((partial && !IsPartial(now)) || mesh_.version() < found_ || !mesh_.snapshot()) return;
   if (!partial) current_at_ = began_at_;
   for (const auto& [link, request] : served_) {

@@ -44,10 +44,19 @@ class Quorum {
   // Its version is as new as any that was released on the word of its predecessors.
   bool caught_up() const { return read_store_ || polled_; }
 
-  // Who has said since a time that it holds no version above `newest`, this coordinator included. A majority
-  // counts only those that have caught up, and so meets every half that has acknowledged a change.
+  // Who has said since a time that it holds no version above `newest` and no change that `kept` lacks, this
+  // coordinator included. A majority counts only those that have caught up, and so meets every half that has
+  // acknowledged a change.
   enum class Assent { kContradicted, kFew, kMajority, kAll };
-  Assent HoldsNewest(Time now, Time since, Version newest) const;
+  Assent HoldsNewest(Time now, Time since, Version newest, const Snapshot& kept) const;
+  // By name, the histories of the colleagues that it hears.
+  std::map<std::string, wire::LineageTip> Tips(Time now) const;
+  // Whether one of those has a change that the coordinator lacks, and no higher number with which to offer
+  // it.
+  bool HearsAnotherHistory(Time now) const;
+  // Two stores would not order their writes. So this fails if a colleague uses another, unless a majority
+  // uses this one.
+  absl::Status CheckShared(Time now, uint64_t store) const;
   // How many more the fleet has.
   size_t others() const { return size() - 1; }
   // Any two such sets of coordinators meet.
@@ -92,7 +101,10 @@ class Quorum {
   std::map<std::string, std::string> Regions() const;
   // Whether `names` are all the coordinators of one region, by those that it knows of.
   bool AreOneRegion(const std::set<std::string>& names) const;
+  bool Holds(const wire::Beat& word, const Snapshot& version) const;
   void Release(Time now);
+  // Those that have answered the poll with a version that the coordinator has, or has passed.
+  std::set<std::string> Answered() const;
   bool IsPartial(Time now) const;
   void StartPoll(Time now);
   void AskColleagues(Time now);
@@ -125,7 +137,7 @@ class Quorum {
   Time began_at_;
   Time current_at_ = kLongAgo;
   Time asked_at_;
-  std::set<std::string> answered_;
+  std::map<std::string, wire::LineageTip> answers_;
   Version found_{};
 };
 

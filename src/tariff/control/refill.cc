@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kLinkUp = FromMillis(1500);
 // In the year 2286. A clock that is wrong by more must not use up the numbers.
 constexpr int64_t kLatestUnixMs = 10'000'000'000'000;
+// A change is written twice, and etcd takes 1.5 MiB at once by default.
+constexpr size_t kMostBytesWithCopy = 512 << 10;
 
 std::string Describe(const wire::State& copy) {
   return absl::StrCat("version ", copy.version(), " (last changed by ", copy.change().author(), ": ",
@@ -38,9 +40,9 @@ std::string Choice(const std::string& coordinator, const wire::State& own, const
 }  // namespace
 
 Version Refill::Highest() const {
-  const SnapshotPtr& rival = store_.rival();
-  return std::max(
-      {mesh_.version(), store_.Behind().value_or(Version{}), rival ? rival->version() : Version{}});
+  Version highest = std::max(mesh_.version(), store_.Behind().value_or(Version{}));
+  for (const SnapshotPtr& rival : store_.rivals()) highest = std::max(highest, rival->version());
+  return highest;
 }
 
 // The store may only have lost its disks, and any colleague may be the last to hold the policy. One that has
@@ -66,29 +68,86 @@ const std::string* Refill::SilentColleague() const {
 }
 
 // Whatever is written now replaces what the others hold, so it must be the newest that they have.
-bool Refill::HasSeenTheNewest(Time now) const {
+bool Refill::HasSeenTheNewest(Time now, const Snapshot& kept) const {
   // The store's own version is weighed too, so this replaces no more than an operator's change would.
   if (store_.LacksOnlyRival()) return quorum_.CanRelease(now);
   using Assent = Quorum::Assent;
   const Time since = store_.behind_since();
-  const Assent assent = quorum_.HoldsNewest(now, since, Highest());
+  const Assent assent = quorum_.HoldsNewest(now, since, Highest(), kept);
   // The rest, and routers that hold more, may only be slow to link.
   return assent == Assent::kAll || (assent == Assent::kMajority && now - since >= kLinkUp);
 }
 
 std::vector<SnapshotPtr> Refill::Copies() const {
-  std::vector<SnapshotPtr> copies = {mesh_.snapshot(), store_.rival(),
-                                     store_.Behind() ? store_.last_read() : nullptr};
+  std::vector<SnapshotPtr> copies = {mesh_.snapshot()};
+  copies.insert(copies.end(), store_.rivals().begin(), store_.rivals().end());
+  if (store_.Behind()) copies.push_back(store_.last_read());
   std::erase(copies, nullptr);
   return copies;
 }
 
+std::vector<SnapshotPtr> Refill::Standing() const {
+  std::vector<SnapshotPtr> copies = Copies();
+  const SnapshotPtr& stored = store_.last_read();
+  std::erase_if(copies, [&](const SnapshotPtr& copy) {
+    return stored && Replaces(stored->state(), TipOf(copy->state())) && !AccountsFor(*stored, *copy) &&
+           !AccountsFor(*copy, *stored);
+  });
+  return copies;
+}
+
 SnapshotPtr Refill::Fullest() const {
-  const std::vector<SnapshotPtr> copies = Copies();
+  const std::vector<SnapshotPtr> copies = Standing();
   const auto fullest = std::ranges::find_if(copies, [&](const SnapshotPtr& one) {
-    return std::ranges::all_of(copies, [&](const SnapshotPtr& other) { return Supersedes(*one, *other); });
+    return std::ranges::all_of(copies, [&](const SnapshotPtr& other) { return AccountsFor(*one, *other); });
   });
   return fullest == copies.end() ? nullptr : *fullest;
+}
+
+std::vector<SnapshotPtr> Refill::Choices() const {
+  std::vector<SnapshotPtr> copies = Copies();
+  copies.insert(copies.end(), {routers_copy_, stored_copy_});
+  std::erase(copies, nullptr);
+  return copies;
+}
+
+void Refill::OnVersion() {
+  const wire::State& own = mesh_.snapshot()->state();
+  if (stored_bytes_ != own.other_history()) {
+    stored_bytes_ = own.other_history();
+    stored_copy_ = Snapshot::Unpack(stored_bytes_, nullptr).value_or(nullptr);
+  }
+  for (SnapshotPtr* copy : {&routers_copy_, &stored_copy_}) {
+    if (*copy && Replaces(own, TipOf((*copy)->state()))) *copy = nullptr;
+  }
+}
+
+std::optional<wire::State> Refill::StoreRoutersCopy() const {
+  if (!routers_copy_) return std::nullopt;
+  const wire::State& own = mesh_.snapshot()->state();
+  const wire::LineageTip tip = TipOf(routers_copy_->state());
+  // Only a copy that adds to the kept one takes its place.
+  const auto stands = [&](const auto& lost) {
+    return !Replaces(own, lost.second) &&
+           (lost.first == HistoryName(tip) || !AccountsFor(routers_copy_->state(), lost.second));
+  };
+  if (!SurelyLacks(own, tip) || std::ranges::any_of(own.lost_versions(), stands)) return std::nullopt;
+  wire::State next = own;
+  next.set_version(own.version() + 1);
+  next.clear_lost_versions();
+  (*next.mutable_lost_versions())[HistoryName(tip)] = tip;
+  next.set_other_history(routers_copy_->packing().abridged() + routers_copy_->packing().tables());
+  if (next.other_history().size() + mesh_.snapshot()->Record().size() > kMostBytesWithCopy)
+    next.clear_other_history();
+  return next;
+}
+
+const wire::LineageTip* Refill::LostVersion() const {
+  if (!mesh_.snapshot()) return nullptr;
+  for (const auto& [name, tip] : mesh_.snapshot()->state().lost_versions()) {
+    if (!Replaces(mesh_.snapshot()->state(), tip)) return &tip;
+  }
+  return nullptr;
 }
 
 wire::State Refill::Refilled(const Snapshot& kept) const {
@@ -97,7 +156,6 @@ wire::State Refill::Refilled(const Snapshot& kept) const {
   // Another planner has leased meanwhile.
   if (store_.last_read() && store_.last_read()->plan().epoch() > kept.plan().epoch())
     DoubtFloors(store_.last_read()->policy(), state);
-  EnterRefill(kept.state(), state);
   EnterInHistory(
       state, config_.name,
       absl::StrCat("refilled from the coordinator's version ", Number(kept.version()), "; the store had ",
@@ -105,24 +163,30 @@ wire::State Refill::Refilled(const Snapshot& kept) const {
   return state;
 }
 
-absl::StatusOr<const wire::State*> Refill::Find(const wire::AdminRequest::Restore& request,
+Refill::Claims Refill::Histories(Time now, Claims claims) const {
+  claims.merge(quorum_.Tips(now));
+  for (const auto& [name, tip] : mesh_.snapshot()->state().lost_versions()) claims.emplace("a router", tip);
+  return claims;
+}
+
+absl::StatusOr<const wire::State*> Refill::Find(Time now, const Request& request,
                                                 const Claims& claims) const {
+  if (!mesh_.snapshot() || !store_.Reachable(now) || store_.BareRestore() || !quorum_.CanRelease(now))
+    return absl::UnavailableError("a restore needs the store, and half of the coordinators with a version");
   // Plans may have followed since the operator looked.
   const auto is_meant = [&](const wire::LineageTip& tip, uint64_t changed) {
     return changed <= request.version() && request.version() <= tip.version() &&
            (request.history().empty() || request.history() == HistoryName(tip));
   };
-  std::vector<SnapshotPtr> copies = Copies();
-  if (routers_copy_) copies.push_back(routers_copy_);
   std::map<std::string, std::string> histories;
   const wire::State* found = nullptr;
-  for (const SnapshotPtr& held : copies) {
+  for (const SnapshotPtr& held : Choices()) {
     const wire::State* copy = &held->state();
     if (!is_meant(TipOf(*copy), copy->change().version())) continue;
     histories.emplace(HistoryName(TipOf(*copy)), Describe(*copy));
     if (copy->has_policy() && (found == nullptr || found->version() < copy->version())) found = copy;
   }
-  for (const auto& [router, tip] : claims) {
+  for (const auto& [router, tip] : Histories(now, claims)) {
     if (is_meant(tip, tip.change()))
       histories.emplace(HistoryName(tip), absl::StrCat("the one that ", router, " holds"));
   }
@@ -139,15 +203,39 @@ absl::StatusOr<const wire::State*> Refill::Find(const wire::AdminRequest::Restor
                                              "; this one has ", Describe(mesh_.snapshot()->state())));
 }
 
-absl::StatusOr<wire::State> Refill::Restore(Time now, const wire::AdminRequest::Restore& request,
-                                            const std::string& author, const Claims& claims) const {
-  if (!mesh_.snapshot() || !store_.Reachable(now) || store_.BareRestore() || !quorum_.CanRelease(now))
-    return absl::UnavailableError("a restore needs the store, and half of the coordinators with a version");
-  const absl::StatusOr<const wire::State*> found = Find(request, claims);
+absl::StatusOr<Refill::Request> Refill::Preview(Time now, Request request, const Claims& claims) const {
+  const absl::StatusOr<const wire::State*> found = Find(now, request, claims);
   if (!found.ok()) return found.status();
-  const wire::State& copy = **found;
-  // As with a backup, the clock is above any version that a node which is not heard may hold.
-  const Version highest = std::max(Highest(), routers_copy_ ? routers_copy_->version() : Version{});
+  std::map<std::string, wire::LineageTip> given_up;
+  const auto weigh = [&](const wire::LineageTip& tip) {
+    if (!AccountsFor(**found, tip)) given_up[HistoryName(tip)] = tip;
+  };
+  for (const SnapshotPtr& copy : Choices()) weigh(TipOf(copy->state()));
+  // A router's bare claim is left out, since its key may be stolen.
+  for (const auto& [holder, tip] : Histories(now, {})) weigh(tip);
+  request.set_history(HistoryName(TipOf(**found)));
+  request.clear_preview();
+  request.clear_seen();
+  for (const auto& [name, tip] : given_up) *request.add_seen() = tip;
+  return request;
+}
+
+absl::StatusOr<wire::State> Refill::Restore(Time now, const Request& request, const std::string& author,
+                                            const Claims& claims) const {
+  const absl::StatusOr<Request> terms = Preview(now, request, claims);
+  if (!terms.ok()) return terms.status();
+  for (const wire::LineageTip& tip : terms->seen()) {
+    if (std::ranges::count(request.seen(), HistoryName(tip), HistoryName) > 0) continue;
+    return absl::FailedPreconditionError(
+        absl::StrCat("the restore would also give up the change of version ", tip.change(),
+                     ", which has appeared since the command began; see `tariff status`"));
+  }
+  const wire::State& copy = **Find(now, request, claims);
+  Version highest = Highest();
+  for (const SnapshotPtr& other : Choices()) highest = std::max(highest, other->version());
+  for (const wire::LineageTip& tip : terms->seen()) highest = std::max(highest, Version{tip.version()});
+  // The clock is as a rule above any version that a node which is not heard may hold. If not, a refill
+  // follows.
   const uint64_t version = std::max<uint64_t>(
       Number(highest) + kLostVersions, 1000 * std::clamp<int64_t>(request.unix_ms(), 0, kLatestUnixMs));
   wire::State present = mesh_.snapshot()->state();
@@ -158,22 +246,26 @@ absl::StatusOr<wire::State> Refill::Restore(Time now, const wire::AdminRequest::
   EnterInHistory(state, author,
                  absl::StrCat("restored from version ", copy.version(), "; changes that it lacks are lost"));
   state.mutable_change()->set_unix_ms(std::max<int64_t>(request.unix_ms(), 1));
-  state.mutable_lineage()->set_restored_version(version);
+  for (const SnapshotPtr& other : Choices()) GiveUp(other->state(), state);
+  for (const wire::LineageTip& tip : terms->seen()) GiveUp(tip, state);
+  EnterRestore(request.id(), state);
+  OpenFloors(now, reports_, state);
+  // With one history the floors are right, and the planner's leases can go on.
+  if (Choices().size() == 1 && !store_.Behind() && terms->seen().empty() && claims.empty()) return state;
   state.mutable_plan()->set_restored_version(version);
   state.mutable_plan()->clear_planner();
-  OpenFloors(now, reports_, state);
   DoubtFloors(present.policy(), state);
   return state;
 }
 
 SnapshotPtr Refill::OtherHistory() const {
-  if (!Forked())
-    return routers_copy_ && SurelyLacks(mesh_.snapshot()->state(), TipOf(routers_copy_->state()))
-               ? routers_copy_
-               : nullptr;
-  const std::vector<SnapshotPtr> copies = Copies();
-  return *std::ranges::find_if(copies,
-                               [&](const SnapshotPtr& copy) { return !Supersedes(*copies[0], *copy); });
+  const bool forked = Forked();
+  for (const SnapshotPtr& copy : forked ? Standing() : std::vector{routers_copy_, stored_copy_}) {
+    if (copy && (forked ? !AccountsFor(*mesh_.snapshot(), *copy)
+                        : SurelyLacks(mesh_.snapshot()->state(), TipOf(copy->state()))))
+      return copy;
+  }
+  return nullptr;
 }
 
 std::string Refill::Awaited() const {
@@ -181,6 +273,12 @@ std::string Refill::Awaited() const {
     return "it has been restored, and half of the coordinators must hear each other to take that up";
   if (const SnapshotPtr other = OtherHistory())
     return Choice(config_.name, mesh_.snapshot()->state(), other->state());
+  if (const wire::LineageTip* lost = LostVersion()) {
+    return absl::StrCat("routers held version ", lost->version(),
+                        ", with changes that it lacks. Hosts that start serve "
+                        "nothing until you make those again, and then run ",
+                        CommandToKeep(mesh_.snapshot()->state()));
+  }
   if (!mesh_.snapshot() || !store_.Behind()) return "";
   return absl::StrCat(
       "it is refilled once the coordinators that may hold a later change are heard. If they are gone for "
@@ -206,10 +304,22 @@ std::optional<wire::State> Refill::TakenUp(Time now, const Snapshot& restored) c
   const SnapshotPtr& present = mesh_.snapshot();
   const bool sure =
       present && quorum_.CanPoll(now) &&
-      quorum_.HoldsNewest(now, store_.behind_since(), mesh_.version()) >= Quorum::Assent::kMajority;
+      quorum_.HoldsNewest(now, store_.behind_since(), mesh_.version(), *present) >= Quorum::Assent::kMajority;
   if (!sure && (now < store_.behind_since() + kLinkUp || !quorum_.CanRelease(now))) return std::nullopt;
   const Snapshot& before = present ? *present : restored;
-  wire::State state = TakeUpRestore(restored.state(), before.state());
+  const bool below = restored.version() < Highest() || restored.version() == mesh_.version();
+  wire::State state = TakeUpRestore(
+      below ? RestoredState(restored.state(), Version{Number(Highest()) + kLostVersions}) : restored.state(),
+      before.state());
+  if (below) {
+    const wire::Change& change = restored.state().change();
+    EnterInHistory(state, change.author(), change.summary());
+    state.mutable_change()->set_unix_ms(change.unix_ms());
+  }
+  if (!restored.state().lineage().recovery()) {
+    for (const SnapshotPtr& other : Choices()) GiveUp(other->state(), state);
+    EnterRestore(IdOfRestore(restored.state()), state);
+  }
   OpenFloors(now, reports_, state);
   if (!sure) DoubtFloors(before.policy(), state);
   return state;
@@ -219,7 +329,7 @@ std::optional<wire::State> Refill::Propose(Time now) {
   if (const SnapshotPtr restored = store_.BareRestore()) return TakenUp(now, *restored);
   if (!mesh_.snapshot()) return First();
   const SnapshotPtr kept = Fullest();
-  return kept && HasSeenTheNewest(now) ? std::optional(Refilled(*kept)) : std::nullopt;
+  return kept && HasSeenTheNewest(now, *kept) ? std::optional(Refilled(*kept)) : std::nullopt;
 }
 
 absl::Status Refill::CheckCanStart() const {

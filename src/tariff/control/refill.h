@@ -16,8 +16,8 @@ namespace tariff {
 // been restored from a backup.
 //
 // Invariant: no refill gives up a change, or lets one be made beside a change that a coordinator still holds.
-// So it writes only a copy that supersedes all others, once it is sure to have seen the newest. Anything else
-// takes an operator's restore.
+// So it writes only a copy that accounts for all others, once it is sure to have seen the newest. Anything
+// else takes an operator's restore.
 class Refill {
  public:
   Refill(const CoordinatorConfig& config, const MeshRole& mesh, const StoreLink& store, const Quorum& quorum,
@@ -28,7 +28,8 @@ class Refill {
   std::optional<wire::State> Propose(Time now);
   // Whether it knows of two versions, each with a change that the other lacks.
   bool Forked() const {
-    return mesh_.snapshot() && (store_.Behind() || store_.rival()) && !store_.BareRestore() && !Fullest();
+    return mesh_.snapshot() && (store_.Behind() || !store_.rivals().empty()) && !store_.BareRestore() &&
+           !Fullest();
   }
   // A copy, be it only the routers', between which and its own version an operator must choose. Or null.
   SnapshotPtr OtherHistory() const;
@@ -36,12 +37,24 @@ class Refill {
   std::string Awaited() const;
   // A version that only routers had. Their keys must not choose between two histories, but an operator may.
   void KeepRoutersCopy(SnapshotPtr copy) { routers_copy_ = std::move(copy); }
-  // By router, the lost version that it says it holds.
+  // The next version, if the store has yet to keep that copy. Its holders may restart, and so may the
+  // coordinators.
+  std::optional<wire::State> StoreRoutersCopy() const;
+  // The coordinator has a newer version.
+  void OnVersion();
+  // Whether a change is known that its version lacks, and that no operator has given up.
+  bool AwaitsChoice() const { return OtherHistory() || LostVersion() != nullptr; }
+
+  // By node, the lost version that it says it holds.
   using Claims = std::map<std::string, wire::LineageTip>;
-  // An ordinary change to the policy of one of its copies, under a number above all. It fails if the request
-  // could mean either of two histories.
-  absl::StatusOr<wire::State> Restore(Time now, const wire::AdminRequest::Restore& request,
-                                      const std::string& author, const Claims& claims) const;
+  using Request = wire::AdminRequest::Restore;
+  // The request with the name of the history that it keeps, and with those that it gives up. It fails if it
+  // could mean either of two.
+  absl::StatusOr<Request> Preview(Time now, Request request, const Claims& claims) const;
+  // An ordinary change to the policy of one of its copies, under a number above all. It fails if it would
+  // give up more than its preview did.
+  absl::StatusOr<wire::State> Restore(Time now, const Request& request, const std::string& author,
+                                      const Claims& claims) const;
   // Says why an empty store gets no first policy, if that is for want of a colleague.
   absl::Status CheckCanStart() const;
 
@@ -51,13 +64,19 @@ class Refill {
   bool MayStartFleet() const;
   // The address of one that is not heard, or null.
   const std::string* SilentColleague() const;
-  // Its own version, a colleague's and the store's, as far as it has those.
+  // Its own version, other nodes' and the store's, as far as it has those.
   std::vector<SnapshotPtr> Copies() const;
-  // The one that supersedes the others, or null.
+  // The same, but for those that a restore in the store has given up.
+  std::vector<SnapshotPtr> Standing() const;
+  // Of those, the one that accounts for the others, or null.
   SnapshotPtr Fullest() const;
-  absl::StatusOr<const wire::State*> Find(const wire::AdminRequest::Restore& request,
-                                          const Claims& claims) const;
-  bool HasSeenTheNewest(Time now) const;
+  // Copies() and the routers' copies.
+  std::vector<SnapshotPtr> Choices() const;
+  absl::StatusOr<const wire::State*> Find(Time now, const Request& request, const Claims& claims) const;
+  // Every history that it knows of, by the name of a holder.
+  Claims Histories(Time now, Claims claims) const;
+  bool HasSeenTheNewest(Time now, const Snapshot& kept) const;
+  const wire::LineageTip* LostVersion() const;
   wire::State Refilled(const Snapshot& kept) const;
   std::optional<wire::State> First() const;
   std::optional<wire::State> TakenUp(Time now, const Snapshot& restored) const;
@@ -68,6 +87,9 @@ class Refill {
   const Quorum& quorum_;
   const ReportBook& reports_;
   SnapshotPtr routers_copy_;
+  // The one that its version keeps, and the bytes of that.
+  SnapshotPtr stored_copy_;
+  std::string stored_bytes_;
 };
 
 }  // namespace tariff

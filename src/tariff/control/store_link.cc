@@ -14,16 +14,15 @@ namespace {
 
 using std::chrono_literals::operator""ms;
 
-// Each probe makes every member work. So more coordinators than this probe less often, down to a limit that
-// is well within kMatchLasts.
+// Each probe makes every member work. So more coordinators than this probe less often, down to a limit.
 constexpr int kEagerProbers = 8;
 constexpr Duration kLongestProbePeriod = 2000ms;
 constexpr Duration kLongestProbe = 1000ms;
 // Reads overlap, so that one that hangs holds up no other. Each that does spaces the next this much further,
 // or all would hang together and none see the store return.
 constexpr Duration kReadSpacing = 100ms;
-// A store needs longer than this to come back from an older disk and count up to the same number.
-constexpr Duration kMatchLasts = 5000ms;
+// Any other is offered again after a restore.
+constexpr size_t kMostRivals = 8;
 constexpr int kMaxReads = 8;
 constexpr size_t kMaxWaiting = 1 << 16;
 
@@ -46,42 +45,63 @@ bool IsBackupOf(const Snapshot& stored, const Snapshot& fleet) {
 }
 
 bool Covers(const Snapshot& next, const Snapshot& held) {
-  return next.version() >= held.version() && AccountsFor(next, held);
+  return next.version() >= held.version() && Replaces(next.state(), TipOf(held.state()));
 }
 
 }  // namespace
 
 bool StoreLink::IsFork(const Snapshot& next) const {
-  if (IsBareRestore(next.state())) return true;
   return known_ && next.version() > known_->version() && next.state().fleet() == known_->state().fleet() &&
          !AccountsFor(next, *known_);
 }
 
+bool StoreLink::Conflicts(const Snapshot& stored) const {
+  if (IsBareRestore(stored.state())) return true;
+  if (!known_ || stored.state().fleet() != known_->state().fleet()) return false;
+  return stored.version() > known_->version() ? !Covers(stored, *known_) : !AccountsFor(*known_, stored);
+}
+
 void StoreLink::Weigh(Time now, const SnapshotPtr& offered) {
   if (!known_ || offered->state().fleet() != known_->state().fleet() || Covers(*known_, *offered)) return;
-  // Any other is offered again after the refill.
-  if (rival_ && rival_->version() >= offered->version()) return;
-  if (!std::exchange(rival_, offered)) Read(now, [](Time, const absl::StatusOr<SnapshotPtr>&) {});
+  const auto makes_needless = [](const SnapshotPtr& one, const SnapshotPtr& other) {
+    return one->version() >= other->version() && AccountsFor(*one, *other);
+  };
+  if (std::ranges::any_of(rivals_, [&](const SnapshotPtr& rival) { return makes_needless(rival, offered); }))
+    return;
+  std::erase_if(rivals_, [&](const SnapshotPtr& rival) { return makes_needless(offered, rival); });
+  if (rivals_.size() == kMostRivals) return;
+  rivals_.push_back(offered);
+  Read(now, [](Time, const absl::StatusOr<SnapshotPtr>&) {});
 }
 
 SnapshotPtr StoreLink::BareRestore() const {
   const bool is = behind_ && last_read_ && IsBareRestore(last_read_->state()) &&
-                  (!known_ || known_->version() < last_read_->version());
-  return is ? last_read_ : nullptr;
+                  (!known_ || !HasRestore(known_->state(), IdOfRestore(last_read_->state())));
+  // A recovery gives nothing up, so one that the fleet has passed is only a store that is behind.
+  const bool passed = is && known_ && last_read_->state().lineage().recovery() &&
+                      (known_->version() >= last_read_->version() || !AccountsFor(*last_read_, *known_));
+  return is && !passed ? last_read_ : nullptr;
 }
 
 void StoreLink::Know(SnapshotPtr newest) {
   known_ = std::move(newest);
-  if (rival_ && Covers(*known_, *rival_)) rival_ = nullptr;
+  std::erase_if(rivals_, [&](const SnapshotPtr& rival) { return Covers(*known_, *rival); });
 }
 
 uint64_t StoreLink::Draw(Time now) {
   return Random::Mix(new_fleet_ + Random::Mix(++writes_ + Random::Mix(static_cast<uint64_t>(Stamp(now)))));
 }
 
+void StoreLink::BeforeFirst(Time now, const SnapshotPtr& stored) {
+  if (known_ || !stored) return;
+  hooks_.before_first(now, stored);
+  recalled_ = IdOf(known_).number;
+}
+
 void StoreLink::Start(Time now) {
   store_.Watch([this](Time at, const SnapshotPtr& stored) {
-    if (stored->state().fleet() != 0 && !IsFork(*stored)) HandOver(at, stored);
+    BeforeFirst(at, stored);
+    if (stored->state().fleet() != 0 && !Conflicts(*stored)) HandOver(at, stored);
   });
   StartRead(now);
 }
@@ -109,30 +129,38 @@ void StoreLink::StartRead(Time now) {
   // Nodes vouch for their versions on the strength of a read that they asked for, and of a coordinator's
   // first.
   const auto ask = waiting_.empty() && EverReached() ? &Store::Probe : &Store::Read;
-  (store_.*ask)([this, now, known = known_ ? known_->version() : Version{}, rival = rival_,
+  (store_.*ask)([this, known = known_ ? known_->version() : Version{}, rivals = rivals_,
                  readers = std::exchange(waiting_, {})](Time at, absl::StatusOr<SnapshotPtr> read) {
     --reading_;
-    const bool false_start = read.ok() && *read && IsFalseStart(**read);
-    if (false_start) read = SnapshotPtr();
-    if (absl::Status usable = read.ok() ? Vet(*read) : absl::OkStatus(); !usable.ok()) read = usable;
     if (read.ok()) {
-      reached_at_ = at;
-      last_read_ = *read;
-      const Version stored = *read ? (*read)->version() : Version{false_start ? 1U : 0U};
-      if (false_start) stored_fleet_ = known_->state().fleet();
-      const bool twin = *read && IsTwin(known_, stored, (*read)->state().mark());
-      const bool fork = *read && IsFork(**read);
-      const bool lacks_known = stored < known || !*read || twin || fork;
-      lacks_only_rival_ = !lacks_known && rival && rival_ && !Covers(**read, *rival);
-      behind_ = lacks_known || lacks_only_rival_ ? std::optional(stored) : std::nullopt;
-      matched_at_ = behind_ ? kLongAgo : std::max(matched_at_, now);
-      behind_since_ = behind_ ? std::min(behind_since_, at) : kNever;
-      if (*read && !fork) HandOver(at, *read);
-      if (!behind_ && stored == disowned_) Renew(**read, (*read)->state().fleet());
+      answered_at_ = at;
+      found_ = IdOf(*read);
+      if (*read && IsFalseStart(**read)) read = SnapshotPtr();
+      if (absl::Status usable = Vet(at, *read); !usable.ok()) read = usable;
     }
+    if (read.ok()) OnRead(at, *read, known, rivals);
     for (const Reader& reader : readers) reader(at, read);
     Tick(at);
   });
+}
+
+// `known` and `rivals` are as they were when the read began.
+void StoreLink::OnRead(Time now, const SnapshotPtr& stored, Version known,
+                       const std::vector<SnapshotPtr>& rivals) {
+  reached_at_ = now;
+  last_read_ = stored;
+  BeforeFirst(now, stored);
+  const bool conflicts = stored && Conflicts(*stored);
+  const bool lacks_known = !stored || conflicts || found_.number < std::max(known, recalled_) ||
+                           IsTwin(known_, found_.number, found_.mark);
+  lacks_only_rival_ =
+      !lacks_known && !rivals_.empty() &&
+      std::ranges::any_of(rivals, [&](const SnapshotPtr& rival) { return !Covers(*stored, *rival); });
+  matched_ = !lacks_known && !lacks_only_rival_;
+  behind_ = matched_ ? std::nullopt : std::optional(found_.number);
+  behind_since_ = behind_ ? std::min(behind_since_, now) : kNever;
+  if (stored && !conflicts) HandOver(now, stored);
+  if (matched_ && stored->version() == disowned_) Renew(*stored, stored->state().fleet());
 }
 
 // An emptied store may get a first policy from a write that lost the race at the fleet's start and was sent
@@ -142,16 +170,18 @@ bool StoreLink::IsFalseStart(const Snapshot& stored) const {
          stored.state().fleet() != known_->state().fleet();
 }
 
-absl::Status StoreLink::Vet(const SnapshotPtr& stored) {
+absl::Status StoreLink::Vet(Time now, const SnapshotPtr& stored) {
+  absl::Status shared = hooks_.check_shared(now, store_.identity());
   const uint64_t fleet = stored ? stored->state().fleet() : 0;
   const uint64_t own = known_ ? known_->state().fleet() : 0;
-  if (!stored || (fleet != 0 && (own == 0 || fleet == own))) {
+  if (shared.ok() && (!stored || (fleet != 0 && (own == 0 || fleet == own)))) {
     stored_fleet_ = fleet;
     return absl::OkStatus();
   }
   stored_fleet_.reset();
   behind_.reset();
   behind_since_ = kNever;
+  if (!shared.ok()) return shared;
   // An identity that came only from a colleague may be another fleet's.
   if (fleet == 0 && (own == 0 || EverReached() || IsBackupOf(*stored, *known_))) {
     // No node learns a version without an identity, so none can carry one from fleet to fleet.
@@ -175,7 +205,7 @@ void StoreLink::Renew(const Snapshot& stored, uint64_t fleet) {
   next.set_version(next.version() + 1);
   next.set_fleet(fleet);
   if (IsBareRestore(stored.state())) next = RestoredState(next, Version{next.version()});
-  store_.Swap(stored.version(), *Snapshot::Make(std::move(next)),
+  store_.Swap({stored.version(), stored.state().mark()}, *Snapshot::Make(std::move(next)),
               [this](Time at, const absl::Status& status) {
                 renewing_ = false;
                 if (status.ok()) StartRead(at);
@@ -183,31 +213,45 @@ void StoreLink::Renew(const Snapshot& stored, uint64_t fleet) {
 }
 
 void StoreLink::Swap(Time now, Version expected, wire::State next, Store::Callback<absl::Status> done) {
-  // Two fleets' stores may well be at the same version.
-  if (stored_fleet_ != next.fleet() && (stored_fleet_ != 0 || expected != Version{})) {
-    return done(now, absl::AbortedError("the store is not known to be this fleet's"));
-  }
-  // The swap compares only numbers. A refill follows the read that found the store behind.
-  const bool refills = behind_ && (next.version() != Number(expected) + 1 || BareRestore());
-  if (expected != Version{} && !refills && matched_at_ < now - kMatchLasts)
+  if (behind_ || !known_ || known_->version() != expected)
     return done(now, absl::AbortedError("the store is not known to have this version"));
   next.set_mark(Draw(now));
-  if (known_ && next.version() == Number(expected) + 1) run_.Extend(known_->state(), next.mark(), next);
+  run_.Extend(known_->state(), next.mark(), next);
+  Write(now, IdOf(known_), std::move(next), std::move(done));
+}
+
+void StoreLink::Replace(Time now, wire::State next, Store::Callback<absl::Status> done) {
+  next.set_mark(Draw(now));
+  Write(now, behind_ ? found_ : IdOf(known_), std::move(next),
+        [this, done = std::move(done)](Time at, const absl::Status& status) {
+          if (!absl::IsAborted(status) && !absl::IsFailedPrecondition(status)) return done(at, status);
+          // As a rule a colleague has come first, and another attempt would be in vain.
+          Read(at, [done, status](Time then, const absl::StatusOr<SnapshotPtr>&) { done(then, status); });
+        });
+}
+
+void StoreLink::Write(Time now, VersionId expected, wire::State next, Store::Callback<absl::Status> done) {
+  if ((stored_fleet_ != next.fleet() && stored_fleet_ != 0) ||
+      !hooks_.check_shared(now, store_.identity()).ok())
+    return done(now, absl::AbortedError("the store is not known to be this fleet's"));
   const absl::StatusOr<SnapshotPtr> made = Snapshot::Make(std::move(next), known_);
   if (!made.ok()) return done(now, made.status());
-  behind_.reset();
-  store_.Swap(expected, *made,
-              [this, now, next = *made, done = std::move(done)](Time at, absl::Status status) {
-                if (status.ok()) {
-                  reached_at_ = at;
-                  matched_at_ = std::max(matched_at_, now);
-                  behind_since_ = kNever;
-                  stored_fleet_ = next->state().fleet();
-                  HandOver(at, next);
-                }
-                if (absl::IsAborted(status)) run_.Withdraw(Number(next->version()));
-                done(at, std::move(status));
-              });
+  store_.Swap(expected, *made, [this, next = *made, done = std::move(done)](Time at, absl::Status status) {
+    if (status.ok()) {
+      reached_at_ = at;
+      matched_ = true;
+      behind_.reset();
+      behind_since_ = kNever;
+      stored_fleet_ = next->state().fleet();
+      HandOver(at, next);
+    }
+    if (absl::IsAborted(status)) run_.Withdraw(Number(next->version()));
+    done(at, std::move(status));
+  });
+}
+
+uint64_t StoreLink::Identity(Time now) const {
+  return now - answered_at_ < probe_period_ + kLongestProbe ? store_.identity() : 0;
 }
 
 bool StoreLink::Reachable(Time now) const { return now - reached_at_ < probe_period_ + kLongestProbe; }

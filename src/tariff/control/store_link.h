@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -14,19 +15,32 @@ inline constexpr uint64_t kLostVersions = 1 << 20;
 
 // A coordinator's use of the store. It batches reads, learns from them whether the store can be reached, and
 // hands over each version that it sees stored before any callback runs. It neither reads from nor writes to
-// the store of another fleet, and gives an identity to a store that has none.
+// the store of another fleet, or one that its colleagues do not share, and gives an identity to a store that
+// has none.
 class StoreLink {
  public:
   using Reader = Store::Callback<absl::StatusOr<SnapshotPtr>>;
 
-  StoreLink(Store& store, uint64_t new_fleet, Store::Callback<SnapshotPtr> on_version)
-      : store_(store), new_fleet_(new_fleet), on_version_(std::move(on_version)) {}
+  struct Hooks {
+    // Fails if the coordinator must not use the store of this identity.
+    std::function<absl::Status(Time, uint64_t)> check_shared;
+    // Comes before a stored version is judged, while none is known.
+    Store::Callback<SnapshotPtr> before_first;
+    Store::Callback<SnapshotPtr> on_version;
+  };
+
+  StoreLink(Store& store, uint64_t new_fleet, Hooks hooks)
+      : store_(store), new_fleet_(new_fleet), hooks_(std::move(hooks)) {}
 
   void Start(Time now);
   // `done` gets a linearizable read that starts after this call.
   void Read(Time now, Reader done);
-  // Aborted unless a recent read has shown that the store is this fleet's, or empty.
+  // Stores the version after `expected`. Aborted unless that is the known one, and the store is this fleet's
+  // and is not behind.
   void Swap(Time now, Version expected, wire::State next, Store::Callback<absl::Status> done);
+  // Stores a refill or a restore: over what the last read found if the store is behind, and else over the
+  // known version.
+  void Replace(Time now, wire::State next, Store::Callback<absl::Status> done);
   // Starts the reads that are waiting, and a probe if one is due.
   void Tick(Time now);
   // It shares the probing with so many coordinators in all.
@@ -36,28 +50,28 @@ class StoreLink {
   // which the router will take.
   bool Disowns(Version version, uint64_t mark);
 
-  // Whether a version has a higher number than the newest and yet does not account for it, as when a store
-  // that lost that has counted on. Such a version is not handed over, and nor is a bare restore.
+  // Whether a colleague's version has a higher number than the newest and yet does not account for it, as
+  // when a store that lost that has counted on.
   bool IsFork(const Snapshot& next) const;
-  // A colleague's version that cannot be adopted. Unless the newest is above it and accounts for it, it
-  // becomes the rival, and the store must do that too.
+  // Another node's version that cannot be adopted. Unless the newest is above it and replaces it, it
+  // becomes a rival, and the store must do that too.
   void Weigh(Time now, const SnapshotPtr& offered);
-  const SnapshotPtr& rival() const { return rival_; }
+  const std::vector<SnapshotPtr>& rivals() const { return rivals_; }
 
+  // That of the store, if it has lately answered. Otherwise 0.
+  uint64_t Identity(Time now) const;
   bool Reachable(Time now) const;
   bool EverReached() const { return reached_at_ != kLongAgo; }
   // What the last read found, if it started after a version was known and still found less, another of
-  // that number, or a fork, or else did not cover the rival: the store has lost versions, or has never had
+  // that number, or a fork, or else did not cover a rival: the store has lost versions, or has never had
   // any.
   std::optional<Version> Behind() const { return behind_; }
   // Whether the store shows that the known version was the newest: it is not behind, or was seen to hold that
   // version before it lost it.
-  bool VouchesForKnown() const {
-    return EverReached() && (!behind_ || (known_ && seen_ >= known_->version()));
-  }
+  bool VouchesForKnown() const { return matched_ || (EverReached() && known_ && seen_ == IdOf(known_)); }
   // What it holds, if it is behind only because nobody has taken up an operator's restore. Otherwise null.
   SnapshotPtr BareRestore() const;
-  // Whether it is behind the rival alone.
+  // Whether it is behind rivals alone.
   bool LacksOnlyRival() const { return behind_ && lacks_only_rival_; }
   // The version that it found, or null.
   const SnapshotPtr& last_read() const { return last_read_; }
@@ -71,39 +85,51 @@ class StoreLink {
 
  private:
   void StartRead(Time now);
+  void BeforeFirst(Time now, const SnapshotPtr& stored);
+  void OnRead(Time now, const SnapshotPtr& stored, Version known, const std::vector<SnapshotPtr>& rivals);
+  void Write(Time now, VersionId expected, wire::State next, Store::Callback<absl::Status> done);
   void HandOver(Time now, const SnapshotPtr& stored) {
-    seen_ = std::max(seen_, stored->version());
-    on_version_(now, stored);
+    if (stored->version() >= seen_.number) seen_ = IdOf(stored);
+    hooks_.on_version(now, stored);
   }
+  // Whether a stored version is of another history than the known one, or a bare restore. It is then not
+  // handed over.
+  bool Conflicts(const Snapshot& stored) const;
   // Fails unless the fleet may build on what a read found.
-  absl::Status Vet(const SnapshotPtr& stored);
+  absl::Status Vet(Time now, const SnapshotPtr& stored);
   bool IsFalseStart(const Snapshot& stored) const;
   // Stores it again, as the next version of this fleet.
   void Renew(const Snapshot& stored, uint64_t fleet);
 
   Store& store_;
   uint64_t new_fleet_;
+  Hooks hooks_;
   // Of the version that the last read found: 0 if there was none, and absent if it could not be used.
   std::optional<uint64_t> stored_fleet_;
   bool renewing_ = false;
   Version disowned_{};
   uint64_t writes_ = 0;
-  Store::Callback<SnapshotPtr> on_version_;
   std::vector<Reader> waiting_;
   int reading_ = 0;
   static constexpr Duration kProbePeriod = FromMillis(500);
   Duration probe_period_ = kProbePeriod;
   Time read_at_ = kLongAgo;
   Time reached_at_ = kLongAgo;
-  // When the last call began that showed the store to have the known version, or a later one.
-  Time matched_at_ = kLongAgo;
+  // Also by a store that cannot be used.
+  Time answered_at_ = kLongAgo;
+  // The last usable answer showed that the store was not behind. A call that fails leaves it as it is.
+  bool matched_ = false;
   SnapshotPtr known_;
+  // One that the coordinator had before this process began.
+  Version recalled_{};
   // The newest that it has handed over.
-  Version seen_{};
-  SnapshotPtr rival_;
+  VersionId seen_;
+  std::vector<SnapshotPtr> rivals_;
   bool lacks_only_rival_ = false;
   ChangeRun run_;
   SnapshotPtr last_read_;
+  // Of that, or of a false start.
+  VersionId found_;
   std::optional<Version> behind_;
   Time behind_since_ = kNever;
 };

@@ -11,20 +11,20 @@ constexpr Duration kReadPeriod = budget::kTenure / 4;
 
 void Tenure::Claim(wire::State& next) {
   wire::Plan& plan = *next.mutable_plan();
-  if (held() && plan.planner() == mesh_.self().name() && claimed_ == Version{plan.epoch()}) return;
+  if (held()) former_ = stored_epoch();
+  if (held() && plan.planner() == mesh_.self().name() && former_ == Version{plan.epoch()}) return;
   claimed_ = Version{next.version()};
-  // Nobody has planned before the first version.
-  since_ = next.version() == 1 ? std::optional(kLongAgo) : std::nullopt;
   plan.set_planner(mesh_.self().name());
   plan.set_epoch(next.version());
   next.clear_rolls();
 }
 
 std::optional<budget::Office> Tenure::Office(Time now) {
-  if (!claimed_ || !held() || !quorum_.released() || quorum_.released()->version() < *claimed_)
-    return std::nullopt;
-  since_ = since_.value_or(now);
-  return budget::Office{*claimed_, *since_};
+  if (!held() || !quorum_.released() || quorum_.released()->version() < stored_epoch()) return std::nullopt;
+  // Nobody has planned before the first version.
+  if (!office_ || office_->epoch != stored_epoch())
+    office_ = budget::Office{stored_epoch(), stored_epoch() == Version{1} ? kLongAgo : now};
+  return office_;
 }
 
 // A poll costs the store's disks nothing, and works while they are away. The store is asked if polls are

@@ -179,7 +179,7 @@ void Observer::Send(Time now, MeshRole& mesh, std::span<const Peer* const> coord
   clock_ = ClockAfter(heard_clock_, now - clock_heard_at_);
   AddMeanGains(now);
   if (coordinators.empty()) return;
-  outbox_.Send(now, mesh, *coordinators[random_.Next() % coordinators.size()], model_.number());
+  outbox_.Send(now, mesh, *coordinators[random_.Next() % coordinators.size()], model_);
 }
 
 void Observer::Tick(Time now, MeshRole& mesh, std::span<Observer* const> observers) {

@@ -103,7 +103,7 @@ wire::Observations Outbox::Take() {
   return taken;
 }
 
-void Outbox::Send(Time now, MeshRole& mesh, const Peer& to, uint64_t model) {
+void Outbox::Send(Time now, MeshRole& mesh, const Peer& to, const wire::Model& model) {
   if (now < sent_at_ + (samples_.empty() ? kIdlePeriod : kBusyPeriod)) return;
   const Duration cycle = Cycle(mesh.snapshot()->pipelines().all().size());
   const Time first_turn{Duration(static_cast<uint64_t>(pipeline_->product()) % cycle.count())};
@@ -111,7 +111,8 @@ void Outbox::Send(Time now, MeshRole& mesh, const Peer& to, uint64_t model) {
   sent_at_ = now;
   wire::Learning learning;
   *learning.mutable_observations() = Take();
-  learning.mutable_observations()->set_model(model);
+  learning.mutable_observations()->set_model(model.number());
+  learning.mutable_observations()->set_model_mark(model.mark());
   out_of_turn_ = std::max(out_of_turn_ - 1, samples_.empty() ? 0 : 1);
   SendLearning(mesh, to, *pipeline_, std::move(learning));
 }

@@ -28,7 +28,7 @@ class Outbox {
   // Sends what there is, or nothing, if that is due. The products take turns, so that a link carries about 50
   // messages a second however many they are, but one that has just been edited does not wait. The answer
   // brings any model newer than `model`.
-  void Send(Time now, MeshRole& mesh, const Peer& to, uint64_t model);
+  void Send(Time now, MeshRole& mesh, const Peer& to, const wire::Model& model);
   // The counts, and as many samples as one message takes.
   wire::Observations Take();
   uint64_t dropped() const { return dropped_; }

@@ -117,8 +117,16 @@ void MeshRole::TakeState(Time now, Peer& peer, SnapshotPtr snapshot) {
   }
   // A store that has lost versions counts on without their changes. Coordinators weigh that themselves, and
   // matchers do so for their hosts.
-  const bool declined = self_.kind() != wire::Hello::COORDINATOR && self_.kind() != wire::Hello::HOST &&
-                        DivergesFrom(*snapshot, tip());
+  const bool judges = self_.kind() != wire::Hello::COORDINATOR && self_.kind() != wire::Hello::HOST;
+  // A neighbour may return with a restore that the store has lost, so it speaks for the store only if nobody
+  // else does.
+  const bool speaks_for_store =
+      peer.IsControl() || std::ranges::none_of(coordinators_, [](const Peer* coordinator) {
+        return coordinator->beat.reaches_control();
+      });
+  const bool declined =
+      judges && snapshot->version() >= version() &&
+      !(speaks_for_store ? Replaces(snapshot->state(), tip()) : AccountsFor(snapshot->state(), tip()));
   // That peer's work follows it, though another has brought a newer one.
   if (declined || snapshot->version() < version())
     layouts_.Remember(snapshot->pipelines(), snapshot_->pipelines());

@@ -12,6 +12,17 @@ namespace tariff {
 // So many of a product's latest learned models are stored.
 constexpr uint64_t KeptModels(std::string_view product) { return product == kDefaultProduct ? 64 : 16; }
 
+// Names one version. A store that has lost versions uses their numbers again, but not their marks.
+struct VersionId {
+  Version number{};
+  uint64_t mark = 0;
+
+  bool operator==(const VersionId&) const = default;
+};
+inline VersionId IdOf(const SnapshotPtr& version) {
+  return version ? VersionId{version->version(), version->state().mark()} : VersionId{};
+}
+
 // The replicated sequence of versions, as a coordinator sees it. Each callback runs later, on the role's
 // thread, and those of single calls run exactly once, within a few seconds.
 class Store {
@@ -21,6 +32,10 @@ class Store {
 
   virtual ~Store() = default;
 
+  // Tells the store that answered the last read from any other, even one with the same contents. 0 if
+  // unknown.
+  virtual uint64_t identity() const { return 0; }
+
   // Linearizable. Null before the first version.
   virtual void Read(Callback<absl::StatusOr<SnapshotPtr>> done) = 0;
   // A read that costs the store no write to its disks. Rarely, after a leader has stalled, it may be stale.
@@ -29,7 +44,7 @@ class Store {
   // Makes `next` the newest version if that is still `expected` (0 for none), and succeeds only once a
   // majority has it. Aborted means that it was not written; after any other error it may have been.
   // If `next` is the first to hold its operator's change, the same write adds it to the history.
-  virtual void Swap(Version expected, SnapshotPtr next, Callback<absl::Status> done) = 0;
+  virtual void Swap(VersionId expected, SnapshotPtr next, Callback<absl::Status> done) = 0;
 
   // Up to `limit` versions that operators made, newest first, from `at_most` down. Linearizable.
   virtual void History(Version at_most, int limit,
@@ -49,9 +64,9 @@ class Store {
   virtual void Watch(Callback<SnapshotPtr> on_version) = 0;
 
   // Learned models lie beside the versions, so that none rides in them. Each product numbers its own. This
-  // stores one under a number that is still free, and drops those that are `KeptModels` or more behind it.
+  // stores one under a number that is still free, and drops those below `oldest_kept`.
   // After an error it may have.
-  virtual void SaveModel(const std::string& product, uint64_t number, std::string bytes,
+  virtual void SaveModel(const std::string& product, uint64_t number, std::string bytes, uint64_t oldest_kept,
                          Callback<absl::Status> done) = 0;
   // Newest first. Linearizable.
   virtual void ReadModels(const std::string& product,

@@ -1,6 +1,7 @@
 #include "tariff/policy/lineage.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -44,25 +45,11 @@ bool Lists(const Numbers& runs, const Numbers& versions, const Link& link) {
   return index < std::min(runs.size(), versions.size()) && versions[index] >= link.version;
 }
 
-// That of the last operator's restore, or 0.
-uint64_t RestoredVersion(const wire::State& state) {
-  const wire::Change& change = state.change();
-  // The entry of a refill has no time.
-  const bool is_restore = change.previous_version() == 0 && change.unix_ms() != 0;
-  if (state.plan().restored_version() > change.version()) return state.plan().restored_version();
-  return is_restore ? change.version() : state.lineage().restored_version();
+uint64_t LastRestore(const wire::State& state) {
+  return state.lineage().restores().empty() ? 0 : *state.lineage().restores().rbegin();
 }
 
-// Whether an operator has restored the store between the two.
-bool IsRestoredAbove(const wire::State& next, uint64_t held) {
-  // A restore by release 0.2.0 leaves no lasting mark, but only a clock leaps this far.
-  constexpr uint64_t kLeapToTheClock = uint64_t{1} << 40;
-  return RestoredVersion(next) > held || next.version() >= held + kLeapToTheClock;
-}
-
-int64_t ChangedAtMs(const wire::State& state) {
-  return state.change().unix_ms() != 0 ? state.change().unix_ms() : state.change().former_unix_ms();
-}
+Link LinkOf(const wire::LineageTip& tip) { return {tip.run(), tip.change(), tip.is_receipt()}; }
 
 enum class Descent { kYes, kNo, kForgotten };
 
@@ -74,13 +61,6 @@ Descent DescentOf(const wire::State& next, const Link& last) {
     return Descent::kYes;
   const uint64_t forgotten = last.is_receipt ? change.forgotten_version() : lineage.forgotten_version();
   return last.version <= forgotten ? Descent::kForgotten : Descent::kNo;
-}
-
-bool AccountsFor(const wire::State& next, const wire::LineageTip& held) {
-  if (IsRestoredAbove(next, held.version())) return true;
-  const Descent descent = DescentOf(next, Link{held.run(), held.change(), held.is_receipt()});
-  // Receipts are soon forgotten, which is no sign of a fork.
-  return descent == Descent::kYes || (descent == Descent::kForgotten && held.is_receipt());
 }
 
 // Makes that run the latest.
@@ -104,11 +84,26 @@ void Enter(Link link, wire::Lineage& lineage) {
   erase(0);
 }
 
+void ListRestore(uint64_t id, wire::State& state) {
+  if (id == 0 || HasRestore(state, id)) return;
+  Numbers& restores = *state.mutable_lineage()->mutable_restores();
+  restores.Add(id);
+  if (restores.size() > kRememberedRuns) restores.erase(restores.begin());
+}
+
 }  // namespace
 
+bool AccountsFor(const wire::State& next, const wire::LineageTip& held) {
+  return DescentOf(next, LinkOf(held)) == Descent::kYes;
+}
+
 bool AccountsFor(const Snapshot& next, const Snapshot& held) {
-  return !IsRestoredAbove(held.state(), next.state().version()) &&
-         AccountsFor(next.state(), TipOf(held.state()));
+  return AccountsFor(next.state(), TipOf(held.state()));
+}
+
+bool Replaces(const wire::State& stored, const wire::LineageTip& held) {
+  return AccountsFor(stored, held) || (LastRestore(stored) != held.restore() &&
+                                       (held.restore() == 0 || HasRestore(stored, held.restore())));
 }
 
 wire::LineageTip TipOf(const wire::State& state) {
@@ -118,37 +113,60 @@ wire::LineageTip TipOf(const wire::State& state) {
   tip.set_run(last.run);
   tip.set_change(last.version);
   tip.set_is_receipt(last.is_receipt);
+  tip.set_restore(LastRestore(state));
   return tip;
 }
 
 bool DivergesFrom(const Snapshot& next, const wire::LineageTip& held) {
-  return next.state().version() >= held.version() && !AccountsFor(next.state(), held);
+  return next.state().version() >= held.version() && !Replaces(next.state(), held);
 }
 
 bool SurelyLacks(const wire::State& state, const wire::LineageTip& held) {
   if (state.version() < held.version()) return true;
-  return !IsRestoredAbove(state, held.version()) &&
-         DescentOf(state, Link{held.run(), held.change(), held.is_receipt()}) == Descent::kNo;
+  return !Replaces(state, held) && DescentOf(state, LinkOf(held)) == Descent::kNo;
 }
 
 std::string HistoryName(const wire::LineageTip& tip) {
   return absl::StrCat(absl::Hex(Random::Mix(tip.run() + tip.change()) >> 32, absl::kZeroPad8));
 }
 
-bool Supersedes(const Snapshot& next, const Snapshot& held) {
-  return AccountsFor(next, held) &&
-         (DescentOf(next.state(), LastChange(held.state())) == Descent::kYes ||
-          ChangedAtMs(next.state()) == 0 || ChangedAtMs(held.state()) <= ChangedAtMs(next.state()));
+void GiveUp(const wire::State& other, wire::State& restore) {
+  for (const uint64_t id : other.lineage().restores()) ListRestore(id, restore);
+  // The restored history's own runs must not be crowded out.
+  const std::vector<Link> runs = Runs(other.lineage());
+  for (const Link& run : std::span(runs).last(std::min<size_t>(runs.size(), kRememberedRuns / 4))) {
+    if (DescentOf(restore, run) == Descent::kNo) Enter(run, *restore.mutable_lineage());
+  }
+  GiveUp(TipOf(other), restore);
 }
 
-void EnterRefill(const wire::State& kept, wire::State& refill) {
-  refill.mutable_lineage()->set_restored_version(RestoredVersion(kept));
+void GiveUp(const wire::LineageTip& other, wire::State& restore) {
+  ListRestore(other.restore(), restore);
+  if (!AccountsFor(restore, other)) Enter(LinkOf(other), *restore.mutable_lineage());
+}
+
+void EnterRestore(uint64_t id, wire::State& restore) {
+  ListRestore(id, restore);
+  Enter({id, restore.version()}, *restore.mutable_lineage());
+  restore.clear_other_history();
+  restore.clear_lost_versions();
+}
+
+bool HasRestore(const wire::State& state, uint64_t id) {
+  return std::ranges::count(state.lineage().restores(), id) > 0;
+}
+
+Version VersionOfRestore(const wire::State& state, uint64_t id) {
+  const std::vector<Link> runs = Runs(state.lineage());
+  const auto run = std::ranges::find(runs, id, &Link::run);
+  return Version{run == runs.end() ? state.version() : run->version};
 }
 
 void ChangeRun::Extend(const wire::State& base, uint64_t fresh_id, wire::State& next) {
   if (next.change().version() != next.version()) return;
   wire::Lineage& lineage = *next.mutable_lineage();
-  lineage.set_restored_version(RestoredVersion(base));
+  // Receipts are soon forgotten.
+  if (const Link last = LastChange(base); last.is_receipt) Enter(last, lineage);
   if (last_ == 0 || !Lists(lineage.runs(), lineage.run_versions(), {id_, last_})) {
     id_ = fresh_id;
     last_ = 0;

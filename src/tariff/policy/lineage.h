@@ -7,17 +7,25 @@
 // A store that has lost versions gives their numbers to others, so a number does not say what a version
 // descends from. Its lineage does. Operators' changes form *runs*: one process makes them, each on top of the
 // one before. A version names the last change that it has of each run, and so all earlier ones too.
+//
+// A restore enters the runs of every history that it is known to give up. It also gives up those of nodes
+// that were not heard. But nothing in such a history says whether it came before the restore, or after it on
+// an older disk. So that part of a restore counts only in a version that comes from the store.
 namespace tariff {
 
 inline constexpr int kRememberedRuns = 64;
 
-// Whether `next` has every change of `held`, or has given them up, as an operator's restore does for all
-// versions below it. False if its lineage no longer reaches back that far.
+// Whether `next` has every change of `held`, or a restore has given those up by name. False if its lineage no
+// longer reaches back that far.
+bool AccountsFor(const wire::State& next, const wire::LineageTip& held);
 bool AccountsFor(const Snapshot& next, const Snapshot& held);
+// Whether the store's version may take the place of `held`: it accounts for that, or has its restores and
+// another.
+bool Replaces(const wire::State& stored, const wire::LineageTip& held);
 
-// What another node needs to know of `state` for the check below.
+// What another node needs to know of `state` for these checks.
 wire::LineageTip TipOf(const wire::State& state);
-// Whether `next` has reached the number of the version that `held` describes, and yet does not account for
+// Whether `next` has reached the number of the version that `held` describes, and yet does not replace
 // it. To follow it would give up an acknowledged change that no operator has given up.
 bool DivergesFrom(const Snapshot& next, const wire::LineageTip& held);
 // Whether `state` is below that version or is known to lack its last change, and no restore has settled that.
@@ -25,12 +33,13 @@ bool SurelyLacks(const wire::State& state, const wire::LineageTip& held);
 // For operators. Two versions have the same one if they have the same last change.
 std::string HistoryName(const wire::LineageTip& tip);
 
-// Whether `next` may be stored in place of `held` though no operator has asked for that. It must account for
-// it, and not by a restore that came before the other's last change. Operators' clocks can only say no.
-bool Supersedes(const Snapshot& next, const Snapshot& held);
-
-// Keeps the mark of the last operator's restore, which the entry of a refill of `kept` would hide.
-void EnterRefill(const wire::State& kept, wire::State& refill);
+// A restore calls these for each history that it gives up, and then enters itself under a random id.
+void GiveUp(const wire::State& other, wire::State& restore);
+void GiveUp(const wire::LineageTip& other, wire::State& restore);
+void EnterRestore(uint64_t id, wire::State& restore);
+bool HasRestore(const wire::State& state, uint64_t id);
+// The version that first held that restore, or that of `state` if the lineage has forgotten which.
+Version VersionOfRestore(const wire::State& state, uint64_t id);
 
 // One process's run of changes.
 class ChangeRun {

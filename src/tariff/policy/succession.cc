@@ -94,11 +94,14 @@ bool IsBareRestore(const wire::State& state) {
   return state.plan().restored_version() == state.version() && state.plan().planner().empty();
 }
 
+uint64_t IdOfRestore(const wire::State& bare) { return bare.mark() + bare.version(); }
+
 wire::State TakeUpRestore(const wire::State& restored, wire::State present) {
   present.set_version(restored.version());
   wire::State next = WithPolicy(present, restored.policy());
   *next.mutable_change() = restored.change();
   *next.mutable_lineage() = restored.lineage();
+  next.mutable_lineage()->clear_recovery();
   next.mutable_plan()->set_restored_version(restored.version());
   next.mutable_plan()->clear_planner();
   return next;

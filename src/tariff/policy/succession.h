@@ -19,6 +19,8 @@ wire::State RestoredState(const wire::State& backup, Version version);
 // Whether it is such a version. Its floors are the backup's, which say nothing of what matchers hold now. So
 // no node takes it, until a coordinator has made it an ordinary change by the call below.
 bool IsBareRestore(const wire::State& state);
+// The id under which that enters the lineage.
+uint64_t IdOfRestore(const wire::State& bare);
 
 // The version after that: the fleet's `present` one, changed to the restored policy.
 wire::State TakeUpRestore(const wire::State& restored, wire::State present);

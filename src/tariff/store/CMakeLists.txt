@@ -1,3 +1,3 @@
 find_package(CURL REQUIRED)
-tariff_library(tariff_store tariff_mesh tariff_net CURL::libcurl absl::random_random spdlog::spdlog)
+tariff_library(tariff_store tariff_disk tariff_mesh tariff_net CURL::libcurl absl::random_random spdlog::spdlog)
 add_subdirectory(guard)

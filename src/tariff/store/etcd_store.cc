@@ -10,6 +10,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/net/loop.h"
 #include "tariff/net/metrics.h"
+#include "tariff/store/checksum.h"
 #include "tariff/store/guard_api.h"
 #include "tariff/store/history_reader.h"
 #include "tariff/store/member_pool.h"
@@ -28,6 +29,7 @@ class EtcdStore final : public MeteredStore {
  public:
   EtcdStore(const StoreAccess& access, PostToRole post)
       : members_(access.members),
+        prefix_sum_(Checksum(access.prefix)),
         ends_(members_.size()),
         client_ends_(members_.size()),
         post_(std::move(post)),
@@ -53,6 +55,8 @@ class EtcdStore final : public MeteredStore {
     }
   }
 
+  uint64_t identity() const override { return identity_; }
+
   void Read(Callback<absl::StatusOr<SnapshotPtr>> done) override {
     Call(std::move(done),
          [this](const auto& finish) { ReadLogged<CheckNewest>(ReadState(), ToState(finish)); });
@@ -64,7 +68,7 @@ class EtcdStore final : public MeteredStore {
     });
   }
 
-  void Swap(Version expected, SnapshotPtr next, Callback<absl::Status> done) override {
+  void Swap(VersionId expected, SnapshotPtr next, Callback<absl::Status> done) override {
     Call(std::move(done), [this, expected, next](const auto& finish) { Write(expected, next, finish); });
   }
 
@@ -99,9 +103,10 @@ class EtcdStore final : public MeteredStore {
     });
   }
 
-  void SaveModel(const std::string& product, uint64_t number, std::string bytes,
+  void SaveModel(const std::string& product, uint64_t number, std::string bytes, uint64_t oldest_kept,
                  Callback<absl::Status> done) override {
-    Call(std::move(done), [this, write = WriteModel({product, number}, bytes)](const auto& finish) {
+    Call(std::move(done), [this,
+                           write = WriteModel({product, number}, bytes, oldest_kept)](const auto& finish) {
       pool_.Ask(kTxn, write, [finish](const auto& response) {
         if (!response.ok()) return finish(response.status());
         finish(response->succeeded() ? absl::OkStatus() : absl::AlreadyExistsError("the number is taken"));
@@ -198,6 +203,7 @@ class EtcdStore final : public MeteredStore {
   Rpc::Done<etcd::RangeResponse> ToState(const Finish<absl::StatusOr<SnapshotPtr>>& finish) {
     return [this, finish, known = newest_](const auto& response) {
       if (!response.ok()) return finish(response.status());
+      identity_ = response->header().cluster_id() ^ prefix_sum_;
       if (known && !response->kvs().empty() && Stores(response->kvs(0).value(), *known)) return finish(known);
       const absl::StatusOr<SnapshotPtr> stored = StateIn(*response, known);
       if (stored.ok()) Learn(*stored);
@@ -205,8 +211,8 @@ class EtcdStore final : public MeteredStore {
     };
   }
 
-  void Write(Version expected, const SnapshotPtr& next, const Finish<absl::Status>& finish) {
-    if (VersionOf(next) <= expected) return finish(absl::InvalidArgumentError("versions must rise"));
+  void Write(VersionId expected, const SnapshotPtr& next, const Finish<absl::Status>& finish) {
+    if (VersionOf(next) <= expected.number) return finish(absl::InvalidArgumentError("versions must rise"));
     for (const auto& [size, limit] : {std::pair(next->Record().size(), kMaxStateBytes),
                                       std::pair(next->state().ByteSizeLong(), kMaxUnpackedBytes)}) {
       if (size <= limit) continue;
@@ -222,7 +228,8 @@ class EtcdStore final : public MeteredStore {
     const auto token = absl::Uniform<uint64_t>(random_);
     const auto on_outcome = [=, this](const auto& response) {
       if (!response.ok()) return finish(response.status());
-      const absl::Status outcome = OutcomeIn(*response, expected, next->version(), token);
+      if (LacksMarkInFront(*response, expected)) return Write({expected.number}, next, finish);
+      const absl::Status outcome = OutcomeIn(*response, expected.number, next->version(), token);
       finish(outcome);
       if (!outcome.ok()) return;
       Learn(next);
@@ -248,6 +255,8 @@ class EtcdStore final : public MeteredStore {
   }
 
   std::vector<std::string> members_;
+  uint64_t prefix_sum_;
+  std::atomic<uint64_t> identity_ = 0;
   // When each member's certificate ends, or 0.
   std::vector<std::atomic<int64_t>> ends_;
   std::vector<std::atomic<int64_t>> client_ends_;

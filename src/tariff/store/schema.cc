@@ -7,7 +7,6 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/product_salt.h"
-#include "tariff/mesh/store.h"
 #include "tariff/store/seal.h"
 #include "tariff/wire/learning.pb.h"
 
@@ -21,7 +20,24 @@ constexpr uint64_t kReceipts = 1024;
 // A sealed model also begins with an unknown field, so that one whose whole seal is lost does not pass for an
 // earlier release's.
 constexpr std::string_view kModelMark = "\xF0\x01\x01";
+// The tag of `State.mark`, which sorts after that of any state's first field. etcd compares only whole
+// values, but in order, and so it can test how one begins. Earlier releases read the field twice, or ignore
+// it.
+constexpr std::string_view kMarkTag = "\x81\x0A";
+constexpr size_t kFrontSize = kMarkTag.size() + sizeof(uint64_t);
 constexpr Version kLast{std::numeric_limits<uint64_t>::max()};
+
+using Compare = etcd::TxnRequest::Compare;
+
+// Empty for 0.
+std::string Front(uint64_t mark) {
+  wire::State front;
+  front.set_mark(mark);
+  return front.SerializeAsString();
+}
+std::string_view WithoutFront(std::string_view value) {
+  return value.substr(MarkInFront(value) != 0 ? kFrontSize : 0);
+}
 
 std::string HistoryKey(Version version) { return kHistoryPrefix + Digits(Number(version)); }
 std::string ModelPrefix(const std::string& product) {
@@ -82,7 +98,22 @@ void Put(etcd::TxnRequest& txn, const std::string& key, const std::string& value
   put.set_value(value);
 }
 
+void Require(etcd::TxnRequest& txn, const char* key, Compare::Result result, const std::string& value) {
+  Compare& compare = *txn.add_compare();
+  compare.set_key(key);
+  compare.set_target(Compare::VALUE);
+  compare.set_result(result);
+  compare.set_value(value);
+}
+
 }  // namespace
+
+uint64_t MarkInFront(std::string_view value) {
+  wire::State front;
+  const bool has =
+      value.starts_with(kMarkTag) && front.ParseFromString(std::string(value.substr(0, kFrontSize)));
+  return has ? front.mark() : 0;
+}
 
 std::optional<uint64_t> NumberIn(std::string_view key, std::string_view prefix) {
   if (!key.starts_with(prefix)) return std::nullopt;
@@ -111,7 +142,10 @@ etcd::TxnRequest Logged(const etcd::RangeRequest& read) {
 absl::StatusOr<etcd::RangeResponse> RangeIn(const absl::StatusOr<etcd::TxnResponse>& response) {
   if (!response.ok()) return response.status();
   if (response->responses().empty()) return absl::UnknownError("the store's reply to a read is malformed");
-  return response->responses(0).range();
+  // Only the outer header names the cluster.
+  etcd::RangeResponse range = response->responses(0).range();
+  range.mutable_header()->set_cluster_id(response->header().cluster_id());
+  return range;
 }
 
 etcd::RangeRequest ReadVersion() { return Read(kVersionKey); }
@@ -132,10 +166,11 @@ absl::StatusOr<SnapshotPtr> ParseStored(std::string_view value, const SnapshotPt
   absl::StatusOr<wire::State> state = Unseal(value);
   if (!state.ok()) return state.status();
   if (state->format() != kPackedFormat) return Snapshot::Make(*std::move(state), earlier);
-  return Snapshot::Unpack(Unsealed(value), earlier);
+  return Snapshot::Unpack(WithoutFront(Unsealed(value)), earlier);
 }
 
 bool Stores(std::string_view value, const Snapshot& snapshot) {
+  value = WithoutFront(value);
   const auto is = [&](const std::string& bytes) {
     return value.starts_with(bytes) && Unsealed(value).size() == bytes.size();
   };
@@ -202,18 +237,20 @@ etcd::DeleteRangeRequest ForgetHistory(Version up_to) {
   return request;
 }
 
-etcd::TxnRequest WriteVersion(Version expected, const Snapshot& next, uint64_t token) {
+etcd::TxnRequest WriteVersion(VersionId expected, const Snapshot& next, uint64_t token) {
   etcd::TxnRequest txn;
-  etcd::TxnRequest::Compare& compare = *txn.add_compare();
-  compare.set_key(kVersionKey);
-  if (expected == Version{}) {
+  if (expected.number == Version{}) {
+    Compare& compare = *txn.add_compare();
+    compare.set_key(kVersionKey);
     compare.set_times_written(0);
   } else {
-    compare.set_target(etcd::TxnRequest::Compare::VALUE);
-    compare.set_value(Digits(Number(expected)));
+    Require(txn, kVersionKey, Compare::EQUAL, Digits(Number(expected.number)));
+    const std::string front = Front(expected.mark);
+    if (!front.empty()) Require(txn, kStateKey, Compare::GREATER, front);
+    Require(txn, kStateKey, Compare::LESS, front.empty() ? std::string(kMarkTag) : front + '\xFF');
   }
   Put(txn, kVersionKey, Digits(Number(next.version())));
-  const std::string sealed = Sealed(next.Record(), Number(next.version()));
+  const std::string sealed = Sealed(Front(next.state().mark()) + next.Record(), Number(next.version()));
   Put(txn, kStateKey, sealed);
   Put(txn, ReceiptKey(next.version()), Receipt(next.version(), token));
   if (Version{next.state().change().version()} == next.version()) {
@@ -223,6 +260,23 @@ etcd::TxnRequest WriteVersion(Version expected, const Snapshot& next, uint64_t t
   *txn.add_failure()->mutable_range() = Read(ReceiptKey(next.version()));
   *txn.add_failure()->mutable_range() = ReadState();
   return txn;
+}
+
+bool LacksMarkInFront(const etcd::TxnResponse& response, VersionId expected) {
+  if (expected.mark == 0 || response.succeeded() || response.responses().empty()) return false;
+  const auto& found = response.responses().rbegin()->range().kvs();
+  if (found.empty() || MarkInFront(found[0].value()) != 0) return false;
+  const absl::StatusOr<wire::State> stored = OutlineOf(found[0].value());
+  return stored.ok() && VersionId{Version{stored->version()}, stored->mark()} == expected;
+}
+
+bool WouldSucceed(const etcd::TxnRequest& write, const std::map<std::string, std::string>& values) {
+  return std::ranges::all_of(write.compare(), [&](const Compare& compare) {
+    const auto found = values.find(compare.key());
+    if (found == values.end() || found->second.empty()) return compare.target() != Compare::VALUE;
+    const int order = found->second.compare(compare.value());
+    return compare.result() == (order == 0 ? Compare::EQUAL : order > 0 ? Compare::GREATER : Compare::LESS);
+  });
 }
 
 // A member whose number is damaged fails a write that the others make.
@@ -237,6 +291,8 @@ absl::Status OutcomeIn(const etcd::TxnResponse& response, Version expected, Vers
   const Version stored = VersionIn(response.responses(0).range());
   const etcd::RangeResponse& receipt = response.responses(1).range();
   if (!receipt.kvs().empty() && receipt.kvs(0).value() == Receipt(next, token)) return absl::OkStatus();
+  if (stored == expected)
+    return absl::FailedPreconditionError(absl::StrCat("the store has another version ", Number(stored)));
   const std::string where =
       absl::StrCat("the store is at version ", Number(stored), ", not ", Number(expected));
   if (stored < expected) return absl::FailedPreconditionError(where);
@@ -283,16 +339,15 @@ etcd::TxnRequest WriteValue(const std::string& key, const std::string& value) {
   return txn;
 }
 
-etcd::TxnRequest WriteModel(const ModelName& name, const std::string& bytes) {
+etcd::TxnRequest WriteModel(const ModelName& name, const std::string& bytes, uint64_t oldest_kept) {
   etcd::TxnRequest txn;
-  etcd::TxnRequest::Compare& compare = *txn.add_compare();
+  Compare& compare = *txn.add_compare();
   compare.set_key(ModelKey(name));
   compare.set_times_written(0);
   Put(txn, ModelKey(name), Sealed(std::string(kModelMark) + bytes, SealNumber(name)));
   etcd::DeleteRangeRequest& old = *txn.add_success()->mutable_delete_range();
   old.set_key(ModelKey({name.product, 0}));
-  old.set_range_end(
-      After(ModelKey({name.product, name.number - std::min(name.number, KeptModels(name.product))})));
+  old.set_range_end(ModelKey({name.product, std::max<uint64_t>(oldest_kept, 1)}));
   return txn;
 }
 

@@ -1,13 +1,14 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
-#include "tariff/policy/snapshot.h"
+#include "tariff/mesh/store.h"
 #include "tariff/store/etcd_api.h"
 
 // What the store keeps in etcd. Numbers are written with 20 digits, so that they sort.
 //   tariff/1/version       the newest version's number
-//   tariff/1/state         the newest version
+//   tariff/1/state         the newest version, with its mark in front
 //   tariff/1/history/N     each version that an operator made
 //   tariff/1/receipt/SLOT  the number of a recent version, and its writer's token
 //   tariff/1/model/N       each of the latest learned models of the product `default`
@@ -72,16 +73,22 @@ absl::Status CheckHistoryKeys(const etcd::RangeResponse& response);
 etcd::DeleteRangeRequest ForgetHistory(Version up_to);
 
 // The write may be sent many times. It takes effect once, and by its random `token` every copy learns so.
-etcd::TxnRequest WriteVersion(Version expected, const Snapshot& next, uint64_t token);
+etcd::TxnRequest WriteVersion(VersionId expected, const Snapshot& next, uint64_t token);
+// The mark that a write must expect of this stored version. It is 0 if an earlier release has written that.
+uint64_t MarkInFront(std::string_view value);
+// Whether the write failed only for that reason.
+bool LacksMarkInFront(const etcd::TxnResponse& response, VersionId expected);
+// Whether etcd would make the write, on a database of these keys and values.
+bool WouldSucceed(const etcd::TxnRequest& write, const std::map<std::string, std::string>& values);
 absl::Status CheckOutcome(const etcd::TxnResponse& response);
-// Aborted if no copy was or will be written, and FailedPrecondition if the store has not reached `expected`.
+// Aborted if no copy was or will be written, and FailedPrecondition if the store has lost `expected`.
 absl::Status OutcomeIn(const etcd::TxnResponse& response, Version expected, Version next, uint64_t token);
 
 etcd::RangeRequest ListModels(const std::string& product);
 absl::Status CheckModels(const etcd::RangeResponse& response);
 std::vector<std::string> ModelsIn(const etcd::RangeResponse& response);
 // Fails if the number is taken.
-etcd::TxnRequest WriteModel(const ModelName& name, const std::string& bytes);
+etcd::TxnRequest WriteModel(const ModelName& name, const std::string& bytes, uint64_t oldest_kept);
 
 etcd::TxnRequest WriteValue(const std::string& key, const std::string& value);
 

@@ -6,6 +6,7 @@
 #include "tariff/node/seed.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/store/etcd_store.h"
+#include "tariff/store/last_change.h"
 
 namespace tariff {
 
@@ -34,6 +35,11 @@ absl::Status RunCoordinator(Node& node, CoordinatorOptions options) {
     node.Follow(*std::move(credential));
   }
   node.collect = [&](MetricSink& sink) { (*store)->Collect(sink); };
+  const absl::StatusOr<store::LastChange> disk =
+      store::LastChange::Open(options.data, options.role.name, options.store);
+  if (!disk.ok()) return disk.status();
+  options.role.save = [&](const Snapshot& version) { disk->Save(version); };
+  options.role.load = [&](uint64_t fleet) { return disk->Load(fleet); };
   // So that all coordinators can be given the same list.
   std::erase(options.role.peers, options.listen);
   options.role.seed = node.seed();

@@ -17,6 +17,8 @@ struct CoordinatorOptions {
   StoreAccess store;
   // Becomes version 1 if the store is empty.
   std::filesystem::path policy;
+  // Where it keeps its last change. Empty for the default.
+  std::filesystem::path data;
   std::function<decltype(MakeCoordinator)> make = MakeCoordinator;
 };
 

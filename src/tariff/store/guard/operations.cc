@@ -10,6 +10,7 @@
 #include "absl/strings/str_join.h"
 #include "tariff/disk/files.h"
 #include "tariff/net/loop.h"
+#include "tariff/policy/lineage.h"
 #include "tariff/store/guard/desk.h"
 #include "tariff/store/guard/seed.h"
 #include "tariff/store/schema.h"
@@ -50,16 +51,32 @@ absl::StatusOr<std::pair<std::string, Holdings>> FetchBackup(Rpc& rpc, const std
 }
 
 // The file may be the last copy of what the store has lost.
-absl::Status CheckReplaces(const Holdings& store, const std::filesystem::path& file) {
+absl::Status CheckReplaces(const std::string& database, const std::filesystem::path& file) {
   std::error_code error;
   if (!std::filesystem::is_regular_file(file, error)) return absl::OkStatus();
-  const Holdings saved = TakeStock(ReadKeyspace(ReadFile(file, kMaxBackupBytes).value_or("")));
-  const bool foreign = saved.fleet() != 0 && store.fleet() != 0 && saved.fleet() != store.fleet();
-  if (!foreign && saved.version() <= store.version()) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      absl::StrCat(file.string(), " holds version ", saved.version(),
-                   foreign ? " of another fleet" : absl::StrCat(", and the store only ", store.version()),
-                   "; restore that file, or name another"));
+  const auto refuse = [&](const auto&... why) {
+    return absl::FailedPreconditionError(absl::StrCat(file.string(), why..., ", or name another file"));
+  };
+  const absl::StatusOr<std::string> bytes = ReadFile(file, kMaxBackupBytes);
+  if (!bytes.ok())
+    return refuse(" may be a later backup, and cannot be read (", bytes.status().message(),
+                  "); move it away");
+  if (bytes->empty()) return absl::OkStatus();
+  Keyspace saved_keys = ReadKeyspace(*bytes);
+  const Holdings saved = TakeStock(saved_keys);
+  if (saved.version() == 0 && (!IsWhole(*bytes) || saved.harm() != Holdings::NONE))
+    return refuse(" is damaged, or is not a backup; move it away");
+  const wire::State store = OutlineOf(ReadKeyspace(database).values[kStateKey]).value_or(wire::State());
+  const std::string holds = absl::StrCat(" holds version ", saved.version());
+  if (saved.fleet() != 0 && store.fleet() != 0 && saved.fleet() != store.fleet())
+    return refuse(holds, " of another fleet; restore it");
+  if (saved.version() > store.version())
+    return refuse(holds, ", and the store only ", store.version(), "; restore it");
+  // A store that has gone back soon counts past that number.
+  const absl::StatusOr<wire::State> newest = OutlineOf(saved_keys.values[kStateKey]);
+  if (newest.ok() && SurelyLacks(store, TipOf(*newest)))
+    return refuse(holds, ", with a change that the store has lost; restore it");
+  return absl::OkStatus();
 }
 
 // A member that is starting cannot yet say what its disk holds, or whom it shared that with. On a busy
@@ -118,7 +135,7 @@ absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem:
       continue;
     }
     const auto& [database, holdings] = *fetched;
-    absl::Status written = CheckReplaces(holdings, file);
+    absl::Status written = CheckReplaces(database, file);
     if (written.ok()) written = WriteDurably(file, database);
     return written.ok() ? absl::StatusOr<Version>(Version{holdings.version()}) : written;
   }

@@ -87,6 +87,23 @@ const Report& Founder(std::vector<const Report*> all) {
   return **std::ranges::max_element(all, Yields);
 }
 
+// A recovery goes on without some members, and so without what they have recovered meanwhile. Only clocks
+// order two such generations, so the higher one founds only if a majority of the members is part of it.
+const Report* UnrelatedRecovery(const std::vector<const Report*>& all) {
+  const Report& best = Founder(all);
+  const auto descends = [](const Report& one, const Report& other) {
+    const auto& recoveries = other.position().recoveries();
+    return recoveries.empty() || absl::c_linear_search(one.position().recoveries(), *recoveries.rbegin());
+  };
+  const auto shares = [&](const Report* report) { return descends(*report, best); };
+  if (!best.position().recoveries().empty() &&
+      std::ranges::count_if(all, shares) >= Majority(best.members_size()))
+    return nullptr;
+  const auto unrelated =
+      std::ranges::find_if(all, [&](const Report* report) { return !descends(best, *report); });
+  return unrelated == all.end() ? nullptr : *unrelated;
+}
+
 // Why these logs cannot be compared or trusted, or nothing.
 std::string Objection(const std::vector<const Report*>& all) {
   const auto first = std::ranges::find_if(all, &Report::has_lineage);
@@ -94,6 +111,10 @@ std::string Objection(const std::vector<const Report*>& all) {
     if (!report->has_lineage() || report->lineage() == (*first)->lineage()) continue;
     return absl::StrCat((*first)->address(), " and ", report->address(),
                         " hold data of two different stores; move the unwanted folders away");
+  }
+  if (const Report* other = UnrelatedRecovery(all)) {
+    return absl::StrCat(other->address(), " has been through a recovery without ", Founder(all).address(),
+                        ", and either may hold later changes; move the unwanted folders away");
   }
   const Report* damaged = all.front()->accepts_loss() ? nullptr : LastHolderIfDamaged(all);
   if (damaged == nullptr) return "";
@@ -404,6 +425,7 @@ wire::LogPosition PositionOf(const wire::Founding& founding, uint64_t term, uint
   position.set_generation(founding.generation());
   position.set_term(term);
   position.set_index(index);
+  *position.mutable_recoveries() = founding.recoveries();
   return position;
 }
 
@@ -413,6 +435,8 @@ wire::Founding NextFounding(const View& view, uint64_t id, uint64_t least_genera
   founding.set_id(id);
   founding.set_lineage(view.self.has_lineage() ? view.self.lineage() : id);
   *founding.mutable_origin() = view.self.position();
+  *founding.mutable_recoveries() = view.self.position().recoveries();
+  if (view.self.accepts_loss()) founding.add_recoveries(id);
   *founding.mutable_members() = view.self.members();
   for (const Report* report : Participants(view)) {
     founding.set_generation(std::max(founding.generation(), report->newest_generation() + 1));

@@ -1,6 +1,7 @@
 #include "tariff/store/guard/seed.h"
 
 #include <spdlog/spdlog.h>
+#include "absl/random/random.h"
 #include "absl/strings/str_cat.h"
 #include "absl/time/clock.h"
 #include "tariff/disk/files.h"
@@ -64,9 +65,12 @@ absl::StatusOr<etcd::RangeResponse> AwaitState(Rpc& rpc, Child& etcd) {
   return ended;
 }
 
-// The clock in microseconds is above every version, also those that followed an earlier restore of the same
-// backup: it passes even a refill's leap of 2^20 within about a second.
-absl::Status Supersede(Rpc& rpc, const Snapshot& last, const SeedSource& source) {
+// The clock in microseconds is as a rule above every version, also those that followed an earlier restore of
+// the same backup. If it is not, coordinators give the restore a higher number as they take it up.
+absl::Status Supersede(Rpc& rpc, const std::string& stored, const SeedSource& source) {
+  const absl::StatusOr<SnapshotPtr> parsed = ParseStored(stored);
+  if (!parsed.ok()) return parsed.status();
+  const Snapshot& last = **parsed;
   const absl::Time now = absl::Now();
   const Version version{1 + std::max({Number(last.version()), Number(*source.above),
                                       static_cast<uint64_t>(absl::ToUnixMicros(now))})};
@@ -75,10 +79,13 @@ absl::Status Supersede(Rpc& rpc, const Snapshot& last, const SeedSource& source)
                  absl::StrCat(source.copy ? "recovered" : "restored", " from version ",
                               Number(last.version()), "; later changes may be lost"));
   state.mutable_change()->set_unix_ms(absl::ToUnixMillis(now));
-  state.mutable_lineage()->set_restored_version(state.version());
+  const bool awaits_take_up = IsBareRestore(last.state()) && !last.state().lineage().recovery();
+  state.mutable_lineage()->set_recovery(source.copy && !awaits_take_up);
+  state.set_mark(absl::Uniform<uint64_t>(absl::BitGen()));
   const absl::StatusOr<SnapshotPtr> next = Snapshot::Make(std::move(state));
   if (!next.ok()) return next.status();
-  const auto response = rpc.Await(PrivateUrl(), kTxn, WriteVersion(last.version(), **next, 0));
+  const auto response =
+      rpc.Await(PrivateUrl(), kTxn, WriteVersion({last.version(), MarkInFront(stored)}, **next, 0));
   return response.ok() ? OutcomeIn(*response, last.version(), version, 0) : response.status();
 }
 
@@ -107,13 +114,14 @@ absl::StatusOr<std::vector<etcd::TxnRequest>> WritesToRepeat(Rpc& rpc, const Cop
   if (!database.ok()) return database.status();
   Keyspace before = ReadKeyspace(*database);
   std::vector<etcd::TxnRequest> writes;
-  std::map<std::string, std::string> due = {{kVersionKey, before.values[kVersionKey]}};
+  std::map<std::string, std::string> due = {{kVersionKey, before.values[kVersionKey]},
+                                            {kStateKey, before.values[kStateKey]}};
   // Each write of a model drops old ones, so only the newest is sure to be there.
   std::map<std::string, std::string> models = NewestModels(before);
   for (etcd::TxnRequest& write : WritesAfter(copy.data(), before.values[kStateKey])) {
     if (write.compare().empty()) continue;
     const etcd::TxnRequest::Compare& compare = write.compare(0);
-    if (compare.key() == kVersionKey && compare.value() == due[kVersionKey]) {
+    if (compare.key() == kVersionKey && WouldSucceed(write, due)) {
       for (const etcd::TxnRequest::Op& op : write.success()) due[op.put().key()] = op.put().value();
     } else if (const auto model = ModelAt(compare.key()); model && compare.key() > models[model->product]) {
       due.erase(std::exchange(models[model->product], compare.key()));
@@ -211,10 +219,7 @@ absl::StatusOr<std::string> MakeSeed(const GuardOptions& options, Rpc& rpc, cons
   absl::Status status = ClearSpaceAlarms(rpc, url);
   status.Update(Compact(rpc, url, state->header().revision(), kSlowStep));
   status.Update(rpc.Await(url, kDefragment, {}, kSlowStep).status());
-  if (source.above && !state->kvs().empty()) {
-    const absl::StatusOr<SnapshotPtr> last = StateIn(*state);
-    status.Update(last.ok() ? Supersede(rpc, **last, source) : last.status());
-  }
+  if (source.above && !state->kvs().empty()) status.Update(Supersede(rpc, state->kvs(0).value(), source));
   absl::StatusOr<std::string> seed = status.ok() ? FetchDatabase(rpc, url) : status;
   if (!seed.ok()) return seed;
   const Keyspace keys = ReadKeyspace(*seed);

@@ -1,0 +1,209 @@
+// Operators' restores that are late, doubled, failed, or timed by wrong clocks.
+#include <map>
+
+#include "control/small_fleet.h"
+#include "tariff/mesh/mesh_role.h"
+#include "tariff/policy/lineage.h"
+#include "tariff/policy/succession.h"
+
+namespace tariff {
+namespace {
+
+using testing::HasSubstr;
+
+class Restores : public SmallFleet {
+ protected:
+  using SmallFleet::SmallFleet;
+
+  // As `tariff store restore` and `tariff store recover` do.
+  void RestoreStore(const SnapshotPtr& backup, uint64_t clock, bool recovery = false) {
+    wire::State restored = RestoredState(backup->state(), Version{clock});
+    EnterInHistory(restored, "store", "restored");
+    restored.mutable_change()->set_unix_ms(static_cast<int64_t>(clock / 1000));
+    restored.mutable_lineage()->set_recovery(recovery);
+    store().Restore(Snapshot::Make(restored).value());
+  }
+  const MeshRole& Node(NodeId node) { return dynamic_cast<const MeshRole&>(*run_.fleet().role(node)); }
+  double StoredBudget() { return store().newest()->policy().fleet_budget(); }
+  std::vector<NodeId> AllNodes() {
+    std::vector<NodeId> nodes;
+    for (const Kind kind : {Kind::kCoordinator, Kind::kMatcher, Kind::kGateway, Kind::kHost})
+      std::ranges::copy(All(kind), back_inserter(nodes));
+    return nodes;
+  }
+  // The store stops as the restore of its own version reaches that coordinator.
+  void FailARestoreAt(NodeId node) {
+    for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
+    engine().Call(node, [this, node](Time now) {
+      wire::Message message;
+      message.mutable_admin_request()->mutable_restore()->set_id(7);
+      message.mutable_admin_request()->mutable_restore()->set_version(Number(Node(node).version()));
+      constexpr LinkId kOperator{1 << 30};
+      run_.fleet().role(node)->OnOpen(now, kOperator, {Credential::Kind::kOperator, "ann"});
+      run_.fleet().role(node)->OnMessage(now, kOperator, std::move(message));
+    });
+    RunFor(10ms);
+  }
+  double LeastAllowanceOver(Duration span) {
+    double least = HUGE_VAL;
+    for (Duration passed{}; passed < span; passed += 250ms) {
+      RunFor(250ms);
+      least = std::min(least, Metric(Kind::kHost, "tariff_host_allowance") / 6);
+    }
+    return least;
+  }
+
+  static constexpr uint64_t kRightClock = uint64_t{1} << 50;
+  static constexpr uint64_t kFastClock = kRightClock + 3'600'000'000;
+};
+
+TEST_F(Restores, ACopyOfOneThatIsStoredIsAcknowledgedAndNotMadeAgain) {
+  const wire::AdminResponse preview = PreviewRestore(Version{SetBudget(0.8)});
+  const uint64_t restored = SendRestore(preview, 7).changed().version();
+  ASSERT_NE(restored, 0);
+  SetBudget(0.4);
+  EXPECT_EQ(SendRestore(preview, 7).changed().version(), restored);
+  EXPECT_EQ(StoredBudget(), 0.4);
+}
+
+TEST_F(Restores, OneThatDoesNotSayWhatItSawIsRejected) {
+  EXPECT_THAT(SendRestore(PreviewRestore(Version{SetBudget(0.8)}), 0).error(), HasSubstr("upgrade"));
+}
+
+TEST_F(Restores, OfTheCurrentVersionLeaveACappedFleetItsAllowance) {
+  const Version cut{SetBudget(0.5)};
+  RunFor(8s);
+  ASSERT_TRUE(RestoreCopy(cut).has_changed());
+  Restart({All(Kind::kHost)[0]});
+  EXPECT_GT(LeastAllowanceOver(3s), 0.35);
+  EXPECT_GT(LeastAllowanceOver(6s), 0.45);
+}
+
+TEST_F(Restores, OneThatFailsLeavesThePlannerInOffice) {
+  SetBudget(0.5);
+  RunFor(8s);
+  const NodeId planner =
+      *std::ranges::find_if(coordinators_, [&](NodeId it) { return run_.fleet().Leads(it); });
+  // The store is behind, and its refill waits for this one.
+  engine().Kill(coordinators_[planner == coordinators_[0] ? 1 : 0]);
+  store().Rewind(0);
+  RunFor(800ms);
+  FailARestoreAt(planner);
+  EXPECT_GT(LeastAllowanceOver(12s), 0.47);
+}
+
+TEST_F(Restores, OneThatFailsLetsNoHostGoBack) {
+  const auto lags = [&](NodeId node) { return node == coordinators_[0] || node == coordinators_[2]; };
+  Cut([&](NodeId a, NodeId b) { return lags(a) && !lags(b); });
+  RunFor(3s);
+  ASSERT_NE(SetBudget(0.5), 0);
+  engine().Pause(coordinators_[3]);
+  for (const NodeId node : AllNodes()) {
+    if (node != coordinators_[0] && node != coordinators_[3]) engine().Kill(node);
+  }
+  store().Rewind(0);
+  Heal();
+  for (const NodeId node : AllNodes()) {
+    if (node != coordinators_[0] && node != coordinators_[3]) engine().Start(node);
+  }
+  RunFor(6s);
+  ASSERT_EQ(Metric(Kind::kHost, "tariff_serving"), 0);
+  for (const int restarted : {1, 2}) FailARestoreAt(coordinators_[restarted]);
+  RunFor(10s);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0);
+}
+
+TEST_F(Restores, ABackupIsTakenUpThoughItsNumberIsBelowTheFleets) {
+  SetBudget(0.5);
+  const SnapshotPtr backup = store().newest();
+  RestoreStore(backup, kFastClock);
+  RunFor(3s);
+  const Version raise{SetBudget(0.8)};
+  RestoreStore(backup, kRightClock);
+  RunFor(4s);
+  EXPECT_EQ(StoredBudget(), 0.5);
+  EXPECT_EQ(store().newest()->state().change().summary(), "restored");
+  EXPECT_GT(Metric(Kind::kHost, "tariff_version") / 6, static_cast<double>(Number(raise)));
+}
+
+TEST_F(Restores, ADiskThatGoesBackToOneDoesNotMakeItAgain) {
+  RestoreStore(store().newest(), kRightClock);
+  const size_t old_disk = store().versions().size();
+  RunFor(3s);
+  SetBudget(0.5);
+  store().Rewind(old_disk);
+  RunFor(4s);
+  EXPECT_EQ(StoredBudget(), 0.5);
+}
+
+TEST_F(Restores, ARecoveryKeepsAChangeThatCoordinatorsHold) {
+  const SnapshotPtr best_log = store().newest();
+  SetBudget(0.5);
+  RestoreStore(best_log, kRightClock, /*recovery=*/true);
+  RunFor(4s);
+  EXPECT_EQ(StoredBudget(), 0.5);
+  EXPECT_NE(SetBudget(0.6), 0);
+}
+
+// The store forgets the first restore by a second one, or by an old disk.
+class ForgottenRestore : public Restores, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, ForgottenRestore, testing::Bool());
+
+TEST_P(ForgottenRestore, UndoesNoLaterChangeWhenARouterReturnsWithIt) {
+  const SnapshotPtr backup = store().newest();
+  const size_t old_disk = store().versions().size();
+  ASSERT_TRUE(RestoreCopy(backup->version(), kFastClock / 1000).has_changed());
+  RunFor(2s);
+  const NodeId away = All(Kind::kGateway).back();
+  engine().Pause(away);
+  std::vector<NodeId> others = AllNodes();
+  std::erase(others, away);
+  GetParam() ? RestoreStore(backup, kRightClock) : store().Rewind(old_disk);
+  Restart(others);
+  RunFor(5s);
+  const Version cut{SetBudget(0.5)};
+  engine().Resume(away);
+  RunFor(6s);
+  EXPECT_EQ(StoredBudget(), 0.5);
+  for (const NodeId matcher : All(Kind::kMatcher))
+    EXPECT_EQ(Node(matcher).snapshot()->policy().fleet_budget(), 0.5);
+  EXPECT_THAT(StatusAt(coordinators_[0]).store_awaits(), HasSubstr("the other history"));
+  ASSERT_TRUE(RestoreCopy(cut).has_changed());
+  RunFor(3s);
+  EXPECT_EQ(Node(away).snapshot()->policy().fleet_budget(), 0.5);
+}
+
+struct Disks {
+  lab::sim::Options With(lab::sim::Options options) {
+    options.parts.coordinator = [this](CoordinatorConfig config, Network& network, Store& store) {
+      SnapshotPtr& disk = saved[config.name];
+      config.save = [&disk](const Snapshot& version) { disk = Snapshot::Make(version.state()).value(); };
+      config.load = [&disk](uint64_t) { return disk; };
+      return MakeCoordinator(std::move(config), network, store);
+    };
+    return options;
+  }
+  std::map<std::string, SnapshotPtr> saved;
+};
+
+class CoordinatorsWithDisks : protected Disks, public Restores {
+ protected:
+  CoordinatorsWithDisks() : Restores("", With(Options())) {}
+};
+
+TEST_F(CoordinatorsWithDisks, RefillAStoreThatWentBackWhileEveryNodeRestarted) {
+  const size_t old_disk = store().versions().size();
+  SetBudget(0.5);
+  store().Rewind(old_disk);
+  Restart(AllNodes());
+  for (int step = 0; step < 200; ++step) {
+    RunFor(50ms);
+    if (Metric(Kind::kHost, "tariff_serving") == 0) continue;
+    ASSERT_EQ(StoredBudget(), 0.5);
+  }
+  EXPECT_EQ(StoredBudget(), 0.5);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
+}
+
+}  // namespace
+}  // namespace tariff

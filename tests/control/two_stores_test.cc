@@ -1,0 +1,118 @@
+// Coordinators that are given another store one at a time, while operators make changes.
+#include <deque>
+#include <set>
+
+#include "control/small_fleet.h"
+
+namespace tariff {
+namespace {
+
+// A second store. It borrows the first one's delays and faults.
+class OtherStore final : public Store {
+ public:
+  // With `newest` null, it is the first store.
+  OtherStore(Store& first, SnapshotPtr* newest, uint64_t identity)
+      : first_(first), newest_(newest), identity_(identity) {}
+
+  uint64_t identity() const override { return identity_; }
+  void Read(Callback<absl::StatusOr<SnapshotPtr>> done) override {
+    first_.Read([this, done = std::move(done)](Time now, const absl::StatusOr<SnapshotPtr>& read) {
+      done(now, read.ok() && newest_ != nullptr ? *newest_ : read);
+    });
+  }
+  void Swap(VersionId expected, SnapshotPtr next, Callback<absl::Status> done) override {
+    if (newest_ == nullptr) return first_.Swap(expected, std::move(next), std::move(done));
+    Read([=, this](Time now, const absl::StatusOr<SnapshotPtr>& read) {
+      if (!read.ok() || IdOf(*read) != expected) return done(now, absl::AbortedError("another came first"));
+      *newest_ = next;
+      done(now, absl::OkStatus());
+    });
+  }
+  void Watch(Callback<SnapshotPtr> on_version) override {
+    if (newest_ == nullptr) first_.Watch(std::move(on_version));
+  }
+  void History(Version, int, Callback<absl::StatusOr<std::vector<SnapshotPtr>>>) override {}
+  void SaveModel(const std::string&, uint64_t, std::string, uint64_t, Callback<absl::Status>) override {}
+  void ReadModels(const std::string&, Callback<absl::StatusOr<std::vector<std::string>>>) override {}
+
+ private:
+  Store& first_;
+  SnapshotPtr* newest_;
+  uint64_t identity_;
+};
+
+struct Stores {
+  lab::sim::Options With(lab::sim::Options options) {
+    options.parts.coordinator = [this](CoordinatorConfig config, Network& network, Store& first) {
+      Store& store = clients.emplace_back(first, moving ? &second : nullptr, moving && told_apart ? 2 : 1);
+      return MakeCoordinator(std::move(config), network, store);
+    };
+    return options;
+  }
+
+  std::deque<OtherStore> clients;
+  SnapshotPtr second;
+  // Coordinators that start get the second.
+  bool moving = false;
+  bool told_apart = true;
+};
+
+class TwoStores : protected Stores, public SmallFleet, public testing::WithParamInterface<int> {
+ protected:
+  TwoStores() : SmallFleet("", With(Options())) { moving = true; }
+
+  void SetCaps(int count) {
+    for (int step = 0; step < count; ++step) {
+      wire::AdminRequest request;
+      const std::string name = "cap" + std::to_string(++caps_);
+      request.mutable_change()->set_id(random_.Next());
+      request.mutable_change()->mutable_set_cap()->set_name(name);
+      request.mutable_change()->mutable_set_cap()->set_share(0.99);
+      run_.Ask(request, [this, name](Time, const wire::AdminResponse& response) {
+        if (response.has_changed()) acknowledged_.insert(name);
+      });
+      RunFor(FromMillis(200 * random_.Uniform()));
+    }
+  }
+  static std::set<std::string> CapsIn(const SnapshotPtr& version) {
+    std::set<std::string> names;
+    for (const auto& cap : version->policy().power_caps()) names.insert(cap.name());
+    return names;
+  }
+
+  Random random_{static_cast<uint64_t>(GetParam())};
+  int caps_ = 0;
+  std::set<std::string> acknowledged_;
+};
+INSTANTIATE_TEST_SUITE_P(, TwoStores, testing::Values(1, 2, 3));
+
+TEST_P(TwoStores, AMoveLosesNoChangeAndAMinorityStoresNothing) {
+  for (const NodeId node : coordinators_) {
+    Restart({node});
+    SetCaps(50);
+    if (node == coordinators_[0] || node == coordinators_[1]) {
+      EXPECT_EQ(second, nullptr);
+    }
+  }
+  RunFor(10s);
+  ASSERT_NE(second, nullptr);
+  EXPECT_GT(acknowledged_.size(), 50);
+  EXPECT_TRUE(std::ranges::includes(CapsIn(second), acknowledged_));
+  EXPECT_NE(SetBudget(0.5), 0);
+}
+
+// As after a copy of etcd's folders. Whatever is acknowledged stays in a store until an operator has chosen.
+TEST_P(TwoStores, ThatLookAlikeLoseNoChangeEither) {
+  told_apart = false;
+  second = store().newest();
+  Restart({coordinators_[0]});
+  SetCaps(200);
+  RunFor(10s);
+  std::set<std::string> stored = CapsIn(second);
+  stored.merge(CapsIn(store().newest()));
+  EXPECT_FALSE(acknowledged_.empty());
+  EXPECT_TRUE(std::ranges::includes(stored, acknowledged_));
+}
+
+}  // namespace
+}  // namespace tariff

@@ -31,7 +31,7 @@ and that is the edge of the promise. Inside it, there were these options:
 | Leave a cap's timed start and end out of the lineage. | Never forks by the clock. But a router would then take a version that lacks a cap which has begun. Not built. |
 | Make no timed change until some router has spoken. | Taken. Until then the change could reach nobody. |
 | Answer no read while a signed copy of another history is known. | Taken. Hosts that start wait for the operator, who is paged. A router's bare claim does not count, since its key may be stolen. Nor does a copy from before the lineage's memory, which may be no fork. |
-| Store that copy, and its holders' names, in the next version. | Taken later, for the copy alone. It [outlasts any restart](bugs/a-lost-version-was-forgotten.md). |
+| Store that copy, and its holders' names, in the next version. | Taken later. It [outlasts any restart](bugs/a-lost-version-was-forgotten.md). |
 
 ## After a restore
 

@@ -29,6 +29,8 @@ Nothing in a history says whether it came before a restore, or after it on an ol
 So an unnamed history yields to the store, and never the reverse. One case is left: the store goes back past a restore, takes a change, and is then given the disks of that restore again.
 The fleet takes that for the restore itself, which is also what the operator has just done.
 
+**We guessed wrong** that a restore need not list what nodes merely claim. Hosts that held a lost restore then refused every later one. So it lists their restores' ids, which give up nothing in the store.
+
 ## A folder for each coordinator
 
 [If every disk and process forgets a change](forks-and-restores.md#what-can-be-known), nothing can bring it back. An etcd without guards forgets one if a single member returns with an old disk.

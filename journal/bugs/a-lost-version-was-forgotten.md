@@ -6,8 +6,8 @@
 
 **Cause.** The copy was only in one coordinator's memory.
 
-**Fix.** The next version keeps the copy until a restore, so every coordinator has it. A coordinator also saves its last change in a folder, and takes that up at its start if the store lacks it.
+**Fix.** The next version keeps the copy until a restore, so every coordinator has it. Relays now hand copies up too, which they never did. Hosts have no whole copy, so the store keeps their names, and matchers give those no version. To stop all starts on a host's word would have let one stolen key stop the fleet. A coordinator also saves its last change in a folder, and takes that up at its start if the store lacks it.
 
 **Cost.** Restarting the holders no longer ends a fork; only a restore does. A coordinator with a folder flushes one file for each change.
 
-**Test.** `NodesAheadOfTheStore.ALostCutIsRemembered*`, `CoordinatorsWithDisks.*`.
+**Test.** `NodesAheadOfTheStore.ALostCutIsRemembered*`, `*HostsThatAloneHeld*`, `RoutersBehindRelays.*`, `CoordinatorsWithDisks.*`.

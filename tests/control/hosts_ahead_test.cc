@@ -239,11 +239,44 @@ TEST_F(NodesAheadOfTheStore, ALostCutIsRememberedThoughTheCoordinatorsRestartWit
   EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
 }
 
-TEST_F(KnownBugOfLostVersions, OneThatOnlyHostsHeldIsForgottenWhenTheyRestart) {
+TEST_F(NodesAheadOfTheStore, HostsThatAloneHeldALostCutDoNotServeWithoutItAfterARestart) {
   LoseACutAndCountPastIt({Kind::kCoordinator, Kind::kMatcher, Kind::kGateway});
   Restart(All(Kind::kHost));
   RunFor(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0), "tariff_serving");
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0);
+  EXPECT_THAT(StatusAt(coordinators_[0]).store_awaits(), testing::HasSubstr("east/gen2/0"));
+  ASSERT_TRUE(RestoreCopy(Version{SetBudget(0.396)}).has_changed());
+  RunFor(10s);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
+}
+
+TEST_F(NodesAheadOfTheStore, HostsThatHoldALostRestoreTakeTheNextOne) {
+  const size_t old_disk = store().versions().size();
+  ASSERT_TRUE(RestoreCopy(store().newest()->version(), 10'000).has_changed());
+  RunFor(2s);
+  store().Rewind(old_disk);
+  for (const Kind kind : {Kind::kCoordinator, Kind::kMatcher, Kind::kGateway}) Restart(All(kind));
+  RunFor(5s);
+  const uint64_t restored = RestoreCopy(store().newest()->version(), 20'000).changed().version();
+  ASSERT_NE(restored, 0);
+  RunFor(3s);
+  EXPECT_GE(Metric(Kind::kHost, "tariff_version") / 6, static_cast<double>(restored));
+}
+
+class RoutersBehindRelays : public SmallFleet {
+ protected:
+  RoutersBehindRelays() : SmallFleet("cell_hosts = 1\nrelay_cells = 2") {}
+};
+
+TEST_F(RoutersBehindRelays, HandALostCutBack) {
+  ASSERT_FALSE(All(Kind::kRelay).empty());
+  const size_t old_disk = store().versions().size();
+  SetBudget(0.5);
+  RunFor(2s);
+  store().Rewind(old_disk);
+  for (const Kind kind : {Kind::kCoordinator, Kind::kRelay}) Restart(All(kind));
+  RunFor(5s);
+  EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.5);
 }
 
 TEST_F(NodesAheadOfTheStore, AnOverdueCapDoesNotForkTheHistoryBeforeRoutersAreHeard) {

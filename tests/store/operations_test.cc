@@ -212,6 +212,34 @@ TEST(Backup, NeverReplacesOneWithAChangeThatTheStoreHasCountedPast) {
   EXPECT_THAT(Why(back_up(9)), HasSubstr("a change that the store has lost"));
 }
 
+TEST(Restore, OfTwoAtOnceOnlyOneSucceeds) {
+  Members members(1);
+  members.Create();
+  for (const char* name : {"first", "second"}) {
+    Client(members.access()).Append(name);
+    ASSERT_TRUE(Backup(members.access(), members.folder() / name).ok());
+  }
+  StartEmpty(members);
+  const auto restore = [&](const char* name) {
+    return Restore(members.access(), members.folder() / name, {}).ok();
+  };
+  std::future<bool> first = std::async(std::launch::async, restore, "first");
+  const bool second = restore("second");
+  EXPECT_NE(first.get(), second);
+}
+
+TEST(Recover, KnowsMembersByTheirOwnNames) {
+  Members members(3);
+  members.Create();
+  Client(members.access()).Append("kept");
+  members.KillAll();
+  for (const int member : {0, 1}) members.Start(member);
+  StoreAccess renamed = members.access();
+  for (std::string& member : renamed.members) member.insert(member.rfind(':') + 1, "0");
+  ASSERT_EQ(Recover(renamed, true, {}).status(), absl::OkStatus());
+  Client(members.access()).Append("later");
+}
+
 TEST(Recover, IsNeededToDropAMemberFromTheList) {
   Members members(2);
   members.Create();

@@ -192,6 +192,8 @@ void MeshCoordinator::DoRound(Time now) {
   if (!snapshot() || !CanWrite(now)) return;
   if (std::optional<wire::State> next = refill_.StoreRoutersCopy())
     return Write(now, version(), *std::move(next));
+  if (std::optional<wire::State> next = lost_hosts_.Propose(now))
+    return Write(now, version(), *std::move(next));
   Govern(now);
 }
 

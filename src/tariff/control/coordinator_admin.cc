@@ -48,16 +48,10 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
   if (desk_.changing() && !was_changing) Share(now, Audience::kAll);
 }
 
-Refill::Claims MeshCoordinator::LostVersions(Time now) const {
+Refill::Claims MeshCoordinator::LostVersions() const {
   Refill::Claims claims = ahead_.Tips();
-  const wire::FleetStatus status = Status(now);
-  for (const wire::FleetStatus::Laggard& node : status.laggards()) {
-    // Of a host's, only the number is known.
-    const auto is_claimed = [&](const auto& claim) { return claim.second.version() == node.version(); };
-    if (!node.ahead() || std::ranges::any_of(claims, is_claimed) || refill_.OtherHistory()) continue;
-    claims[node.name()].set_version(node.version());
-    claims[node.name()].set_change(node.version());
-  }
+  for (const wire::LineageTip& tip : lost_hosts_.Tips())
+    claims["a host of history " + HistoryName(tip)] = tip;
   return claims;
 }
 
@@ -74,7 +68,7 @@ void MeshCoordinator::Restore(Time now, LinkId link, const std::string& author,
     quorum_.SendAfter(stored, link, std::move(done));
   };
   if (restore.preview()) {
-    const absl::StatusOr<Refill::Request> terms = refill_.Preview(now, restore, LostVersions(now));
+    const absl::StatusOr<Refill::Request> terms = refill_.Preview(now, restore, LostVersions());
     if (!terms.ok()) return fail(terms.status());
     wire::AdminResponse response;
     *response.mutable_restore() = *terms;
@@ -86,7 +80,7 @@ void MeshCoordinator::Restore(Time now, LinkId link, const std::string& author,
   }
   if (snapshot() && HasRestore(snapshot()->state(), restore.id()))
     return acknowledge(VersionOfRestore(snapshot()->state(), restore.id()));
-  absl::StatusOr<wire::State> next = refill_.Restore(now, restore, author, LostVersions(now));
+  absl::StatusOr<wire::State> next = refill_.Restore(now, restore, author, LostVersions());
   if (!next.ok()) return fail(next.status());
   if (next->plan().planner().empty()) {
     tenure_.Claim(*next);
@@ -116,6 +110,7 @@ wire::FleetStatus MeshCoordinator::Status(Time now, const std::string& product) 
   wire::FleetStatus status = MakeStatus(*snapshot(), view);
   status.set_hears_too_few(!quorum_.CanRelease(now));
   status.set_store_awaits(refill_.Awaited());
+  if (status.store_awaits().empty()) status.set_store_awaits(lost_hosts_.Awaited());
   status.set_store_behind(!status.store_awaits().empty());
   learning_.Describe(now, status);
   price_moves_.Describe(now, status);
@@ -128,7 +123,7 @@ void MeshCoordinator::Collect(MetricSink& sink) const {
   sink.Gauge("tariff_planner_elected", "1 on the coordinator that plans.",
              IsPlanner() && CanWrite(ticked_at_) ? 1 : 0);
   sink.Gauge("tariff_store_behind", "1 while the store lacks a version that coordinators hold.",
-             refill_.Awaited().empty() ? 0 : 1);
+             refill_.Awaited().empty() && lost_hosts_.Awaited().empty() ? 0 : 1);
   sink.Counter("tariff_planner_solves_total", "Times that this coordinator solved for prices.",
                static_cast<double>(planner_.solves()));
   constexpr std::string_view kHelp = "Plans that this coordinator tried to store.";

@@ -10,6 +10,7 @@
 #include "tariff/control/inventories.h"
 #include "tariff/control/learning_desk.h"
 #include "tariff/control/leasing.h"
+#include "tariff/control/lost_hosts.h"
 #include "tariff/control/operator_desk.h"
 #include "tariff/control/planner.h"
 #include "tariff/control/quorum.h"
@@ -69,7 +70,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void OnPeerDown(Time now, Peer& peer) override;
   void OnPeerState(Time now, SnapshotPtr state) override;
   // A router's key must not choose between two histories, so it may only add to the store's.
-  void OnHandedBack(Time now, const SnapshotPtr& state) override {
+  void OnHandedBack(Time now, const SnapshotPtr& copy) override {
+    const SnapshotPtr state = copy->With({});
     if (!snapshot()) {
       const SnapshotPtr restored = store_.BareRestore();
       if (restored && restored->state().fleet() == state->state().fleet()) OnPeerState(now, state);
@@ -162,7 +164,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     store_.Swap(now, expected, std::move(next), [this](Time, const absl::Status&) { writing_ = false; });
   }
   void Restore(Time now, LinkId link, const std::string& author, const wire::AdminRequest& request);
-  Refill::Claims LostVersions(Time now) const;
+  Refill::Claims LostVersions() const;
   void Govern(Time now);
   void MakeDueChange(Time now);
   std::optional<wire::ChangeRequest> FindElapsed(Time now);
@@ -198,6 +200,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   OperatorDesk desk_;
   RoutersAhead ahead_;
   Refill refill_;
+  LostHosts lost_hosts_{*this, reports_};
   Tenure tenure_;
   LeasePost post_;
   RollCall rolls_;

@@ -126,28 +126,19 @@ std::optional<wire::State> Refill::StoreRoutersCopy() const {
   if (!routers_copy_) return std::nullopt;
   const wire::State& own = mesh_.snapshot()->state();
   const wire::LineageTip tip = TipOf(routers_copy_->state());
+  if (!SurelyLacks(own, tip)) return std::nullopt;
   // Only a copy that adds to the kept one takes its place.
-  const auto stands = [&](const auto& lost) {
-    return !Replaces(own, lost.second) &&
-           (lost.first == HistoryName(tip) || !AccountsFor(routers_copy_->state(), lost.second));
-  };
-  if (!SurelyLacks(own, tip) || std::ranges::any_of(own.lost_versions(), stands)) return std::nullopt;
+  if (AwaitsRestore(own, kRouters)) {
+    const wire::LineageTip& kept = own.lost_versions().at(kRouters);
+    if (SameHistory(kept, tip) || !AccountsFor(routers_copy_->state(), kept)) return std::nullopt;
+  }
   wire::State next = own;
   next.set_version(own.version() + 1);
-  next.clear_lost_versions();
-  (*next.mutable_lost_versions())[HistoryName(tip)] = tip;
+  (*next.mutable_lost_versions())[kRouters] = tip;
   next.set_other_history(routers_copy_->packing().abridged() + routers_copy_->packing().tables());
   if (next.other_history().size() + mesh_.snapshot()->Record().size() > kMostBytesWithCopy)
     next.clear_other_history();
   return next;
-}
-
-const wire::LineageTip* Refill::LostVersion() const {
-  if (!mesh_.snapshot()) return nullptr;
-  for (const auto& [name, tip] : mesh_.snapshot()->state().lost_versions()) {
-    if (!Replaces(mesh_.snapshot()->state(), tip)) return &tip;
-  }
-  return nullptr;
 }
 
 wire::State Refill::Refilled(const Snapshot& kept) const {
@@ -165,7 +156,8 @@ wire::State Refill::Refilled(const Snapshot& kept) const {
 
 Refill::Claims Refill::Histories(Time now, Claims claims) const {
   claims.merge(quorum_.Tips(now));
-  for (const auto& [name, tip] : mesh_.snapshot()->state().lost_versions()) claims.emplace("a router", tip);
+  const wire::State& own = mesh_.snapshot()->state();
+  if (AwaitsRestore(own, kRouters)) claims.emplace("a router", own.lost_versions().at(kRouters));
   return claims;
 }
 
@@ -248,6 +240,12 @@ absl::StatusOr<wire::State> Refill::Restore(Time now, const Request& request, co
   state.mutable_change()->set_unix_ms(std::max<int64_t>(request.unix_ms(), 1));
   for (const SnapshotPtr& other : Choices()) GiveUp(other->state(), state);
   for (const wire::LineageTip& tip : terms->seen()) GiveUp(tip, state);
+  // Nodes take a restore that does not name their history only if it lists their last restore.
+  std::set<uint64_t> restores;
+  for (const auto& [node, tip] : claims) {
+    if (restores.size() < kRememberedRuns / 8 && restores.insert(tip.restore()).second)
+      ListRestore(tip.restore(), state);
+  }
   EnterRestore(request.id(), state);
   OpenFloors(now, reports_, state);
   // With one history the floors are right, and the planner's leases can go on.
@@ -273,8 +271,9 @@ std::string Refill::Awaited() const {
     return "it has been restored, and half of the coordinators must hear each other to take that up";
   if (const SnapshotPtr other = OtherHistory())
     return Choice(config_.name, mesh_.snapshot()->state(), other->state());
-  if (const wire::LineageTip* lost = LostVersion()) {
-    return absl::StrCat("routers held version ", lost->version(),
+  if (AwaitsChoice()) {
+    return absl::StrCat("routers held version ",
+                        mesh_.snapshot()->state().lost_versions().at(kRouters).version(),
                         ", with changes that it lacks. Hosts that start serve "
                         "nothing until you make those again, and then run ",
                         CommandToKeep(mesh_.snapshot()->state()));

@@ -43,7 +43,9 @@ class Refill {
   // The coordinator has a newer version.
   void OnVersion();
   // Whether a change is known that its version lacks, and that no operator has given up.
-  bool AwaitsChoice() const { return OtherHistory() || LostVersion() != nullptr; }
+  bool AwaitsChoice() const {
+    return OtherHistory() || (mesh_.snapshot() && AwaitsRestore(mesh_.snapshot()->state(), kRouters));
+  }
 
   // By node, the lost version that it says it holds.
   using Claims = std::map<std::string, wire::LineageTip>;
@@ -76,7 +78,6 @@ class Refill {
   // Every history that it knows of, by the name of a holder.
   Claims Histories(Time now, Claims claims) const;
   bool HasSeenTheNewest(Time now, const Snapshot& kept) const;
-  const wire::LineageTip* LostVersion() const;
   wire::State Refilled(const Snapshot& kept) const;
   std::optional<wire::State> First() const;
   std::optional<wire::State> TakenUp(Time now, const Snapshot& restored) const;

@@ -9,11 +9,13 @@
 #include "tariff/control/report_batch.h"
 #include "tariff/mesh/matcher_directory.h"
 #include "tariff/mesh/router_role.h"
+#include "tariff/policy/lineage.h"
 
 namespace tariff {
 namespace {
 
 constexpr Duration kTick = FromMillis(125);
+constexpr Duration kPassAgain = FromMillis(1000);
 constexpr Duration kHurry = FromMillis(20);
 
 wire::Hello HelloOf(const RelayConfig& config) {
@@ -53,6 +55,9 @@ class Relay final : public RouterRole {
   }
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnVersion(Time /*now*/) override {}
+  void OnHandedBack(Time /*now*/, const SnapshotPtr& copy) override {
+    if (!routers_copy_ || !AccountsFor(*routers_copy_, *copy)) routers_copy_ = copy;
+  }
   // Those who asked will ask again.
   void OnPartialRead(Time now, const wire::ReadReply& reply) override { FinishRead(now, reply); }
   void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
@@ -64,6 +69,7 @@ class Relay final : public RouterRole {
   void OnTick(Time now) override;
 
   void OnCoordinatorBeat(Time now);
+  void PassCopyUp(Time now);
 
   RelayConfig config_;
   LearningDesk learning_;
@@ -71,6 +77,9 @@ class Relay final : public RouterRole {
   LeasePost post_{*this};
   MatcherDirectory matchers_{*this};
   ReportBatch batch_;
+  // A version with a change that its own lacks. The store may have lost that.
+  SnapshotPtr routers_copy_;
+  Time passed_up_at_ = kLongAgo;
   bool reached_control_ = false;
   Time tick_at_ = kNever;
   bool draining_ = false;
@@ -92,6 +101,9 @@ void Relay::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   const bool ahead = snapshot() && Version{peer.hello.version()} > version();
   if (message.has_read_request() && !ahead) return OnUplinkMessage(now, peer, message);
   if (!snapshot()) return;
+  if (message.has_beat() && peer.recalled_at == kNever && peer.version == Version{peer.hello.version()} &&
+      !Replaces(snapshot()->state(), peer.hello.tip()))
+    Recall(now, peer);
   if (message.has_holding() && post_.OnHolding(now, peer.link, message.holding()))
     SendToCoordinators(now, message);
   if (message.has_gateway_report()) return batch_.Add(std::move(*message.mutable_gateway_report()));
@@ -108,11 +120,20 @@ void Relay::OnCoordinatorBeat(Time now) {
   if (std::exchange(reached_control_, reaches_control) != reaches_control) SendBeats(now);
 }
 
+// Again and again, since coordinators may restart.
+void Relay::PassCopyUp(Time now) {
+  if (routers_copy_ && Replaces(snapshot()->state(), TipOf(routers_copy_->state()))) routers_copy_ = nullptr;
+  if (!routers_copy_ || now < passed_up_at_ + kPassAgain) return;
+  passed_up_at_ = now;
+  for (const Peer* coordinator : coordinators()) network().SendState(coordinator->link, routers_copy_);
+}
+
 void Relay::OnTick(Time now) {
   OnUplinkTick(now);
   if (now < tick_at_) return;
   tick_at_ = now + kTick;
   gateway_lists_.Tick(now, *this);
+  PassCopyUp(now);
   const auto freshest = std::ranges::max_element(coordinators(), {}, &Peer::heard_at);
   if (freshest != coordinators().end()) learning_.PassUp(now, *freshest);
   if (batch_.empty()) return;

@@ -96,6 +96,7 @@ class Matcher final : public MatcherRole {
     if (peer.version < capped_since_ && peer.version != Version{} && peer.beat.matcher() != self().name() &&
         (peer.beat.vouches() || peer.beat.version() == 0))
       return nullptr;
+    if (slice_ && AwaitsRestore(snapshot()->state(), peer.hello.name())) return nullptr;
     return slice_ && !HasNoPlaceFor(peer.hello) && !DivergesFrom(*snapshot(), peer.tip()) ? slice_ : nullptr;
   }
   bool CanWait(const Peer& peer) const override {

@@ -122,6 +122,7 @@ void MeshRole::Sweep(Time now) {
   for (const LinkId link : names_.TakeOusted())
     Refuse(now, link, "an earlier process in its name answers again");
   SweepDoubts(now);
+  CollectLostTips();
 }
 
 void MeshRole::SweepLink(Time now, Peer& peer) {

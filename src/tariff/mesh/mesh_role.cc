@@ -144,8 +144,7 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   if (!from.up) return OnHello(now, from, std::move(*message.mutable_hello()));
   if (doubts_.contains(link)) return WaitBehind(now, link, std::move(message));
 
-  if (message.has_read_request() && peer.Is(wire::Hello::COORDINATOR) &&
-      self_.kind() != wire::Hello::COORDINATOR) {
+  if (message.has_read_request() && peer.IsControl() && self_.kind() != wire::Hello::COORDINATOR) {
     if (snapshot_ && !snapshot_->state().slice()) network_.SendState(link, signatures_.Signed(snapshot_));
     return;
   }

@@ -85,6 +85,8 @@ class MeshRole : public virtual Role {
   Version version() const { return snapshot_ ? snapshot_->version() : Version{}; }
   // Of that version. A host's is of the latest that a matcher has described.
   const wire::LineageTip& tip() const { return self_.tip(); }
+  // The last changes that this version lacks, of hosts below this node. A host may only be a moment ahead.
+  const std::vector<wire::LineageTip>& lost_tips() const { return lost_tips_; }
   // Its product's in snapshot(), or null if that has gone. Work that has waited here is made to follow it, as
   // work that arrives already does.
   const PipelinePtr& PipelineFor(wire::Work& work) const {
@@ -146,7 +148,7 @@ class MeshRole : public virtual Role {
   virtual void OnVersion(Time now) = 0;
   // A peer of this fleet has sent a state. Coordinators are sent none by routers.
   virtual void OnPeerState(Time now, SnapshotPtr snapshot) { Adopt(now, std::move(snapshot)); }
-  // A coordinator asks a router for its version, and is handed it if a coordinator has signed it.
+  // A coordinator or relay asks a router for its version, and is handed it if a coordinator has signed it.
   void Recall(Time now, Peer& router);
   virtual void OnHandedBack(Time /*now*/, const SnapshotPtr& /*snapshot*/) {}
   // What to send a peer that is behind, or null. By default, the whole state to all but hosts.
@@ -216,6 +218,7 @@ class MeshRole : public virtual Role {
   // A slice has no lineage, so a host and its matchers keep that in their beats.
   void NoteTip(const wire::Beat& beat);
   void FillTip(const Peer& peer, wire::Beat& beat) const;
+  void CollectLostTips();
   void TakeState(Time now, Peer& peer, SnapshotPtr snapshot);
   void WaitBehind(Time now, LinkId link, wire::Message&& message);
   // Goes on with each link whose offer now passes the check.
@@ -254,6 +257,7 @@ class MeshRole : public virtual Role {
   wire::Hello self_;
   std::string secret_;
   SnapshotPtr snapshot_;
+  std::vector<wire::LineageTip> lost_tips_;
   Signatures signatures_;
   std::map<LinkId, Doubt> doubts_;
   NameClaims names_;

@@ -15,6 +15,7 @@ using std::chrono_literals::operator""ms;
 // Another coordinator's signature comes with its own copy of the version, or with its next beat.
 constexpr Duration kLongestDoubt = 500ms;
 constexpr size_t kMostBytesInDoubt = 16 << 20;
+constexpr size_t kMostLostTips = 4;
 // Regions get a version from their own coordinators within a round trip of each other, and this much more.
 constexpr Duration kOwnWay = 150ms;
 
@@ -29,11 +30,15 @@ bool PassesVersions(wire::Hello::Kind from, wire::Hello::Kind to) {
 void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
   NoticeStop(now);
   Peer* peer = FindPeer(link);
-  if (peer != nullptr && peer->recalled_at != kNever) {
+  if (peer != nullptr && (peer->recalled_at != kNever ||
+                          (peer->Is(wire::Hello::RELAY) && self_.kind() == wire::Hello::COORDINATOR))) {
     if (snapshot->state().slice() || (snapshot_ && snapshot->state().fleet() != self_.fleet()) ||
-        !signatures_.Verify(*snapshot, snapshot->signature()).ok())
+        !signatures_.Verify(*snapshot, snapshot->signature()).ok()) {
+      // A relay may have trusted the signer when it got the copy.
+      if (peer->recalled_at == kNever) return;
       return Refuse(now, link, "no coordinator of this fleet vouches for the version that it handed back");
-    return OnHandedBack(now, snapshot->With({}));
+    }
+    return OnHandedBack(now, snapshot);
   }
   // Only a host can live on a slice.
   if (peer == nullptr || !PassesVersions(peer->hello.kind(), self_.kind()) ||
@@ -106,6 +111,29 @@ void MeshRole::FillTip(const Peer& peer, wire::Beat& beat) const {
   };
   if (snapshot_ && (self_.kind() == wire::Hello::HOST || (peer.Is(wire::Hello::HOST) && is_news())))
     *beat.mutable_tip() = tip();
+  if (peer.IsControl()) beat.mutable_lost()->Add(lost_tips_.begin(), lost_tips_.end());
+}
+
+// Hosts' last changes that this node's version lacks go up to the coordinators, who can ask the store about
+// them.
+void MeshRole::CollectLostTips() {
+  lost_tips_.clear();
+  if (!snapshot_ || self_.kind() == wire::Hello::HOST || self_.kind() == wire::Hello::GATEWAY) return;
+  const auto note = [&](const wire::LineageTip& held) {
+    const auto is_same = [&](const wire::LineageTip& other) { return SameHistory(held, other); };
+    if (!is_same(tip()) && lost_tips_.size() < kMostLostTips && std::ranges::none_of(lost_tips_, is_same) &&
+        !Replaces(snapshot_->state(), held))
+      lost_tips_.push_back(held);
+  };
+  for (const Peer* peer : peers_) {
+    if (peer->Is(wire::Hello::HOST) && self_.kind() == wire::Hello::MATCHER) {
+      wire::LineageTip held = peer->tip();
+      held.set_version(Number(peer->version));
+      note(held);
+    } else if (peer->Is(wire::Hello::MATCHER) || peer->Is(wire::Hello::RELAY)) {
+      std::ranges::for_each(peer->beat.lost(), note);
+    }
+  }
 }
 
 void MeshRole::TakeState(Time now, Peer& peer, SnapshotPtr snapshot) {

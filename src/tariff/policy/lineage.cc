@@ -84,14 +84,14 @@ void Enter(Link link, wire::Lineage& lineage) {
   erase(0);
 }
 
+}  // namespace
+
 void ListRestore(uint64_t id, wire::State& state) {
   if (id == 0 || HasRestore(state, id)) return;
   Numbers& restores = *state.mutable_lineage()->mutable_restores();
   restores.Add(id);
   if (restores.size() > kRememberedRuns) restores.erase(restores.begin());
 }
-
-}  // namespace
 
 bool AccountsFor(const wire::State& next, const wire::LineageTip& held) {
   return DescentOf(next, LinkOf(held)) == Descent::kYes;
@@ -122,7 +122,15 @@ bool DivergesFrom(const Snapshot& next, const wire::LineageTip& held) {
 }
 
 bool SurelyLacks(const wire::State& state, const wire::LineageTip& held) {
-  if (state.version() < held.version()) return true;
+  return state.version() < held.version() || SurelyLacksChange(state, held);
+}
+
+bool AwaitsRestore(const wire::State& state, const std::string& holder) {
+  const auto lost = state.lost_versions().find(holder);
+  return lost != state.lost_versions().end() && !Replaces(state, lost->second);
+}
+
+bool SurelyLacksChange(const wire::State& state, const wire::LineageTip& held) {
   return !Replaces(state, held) && DescentOf(state, LinkOf(held)) == Descent::kNo;
 }
 

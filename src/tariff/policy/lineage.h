@@ -30,12 +30,21 @@ wire::LineageTip TipOf(const wire::State& state);
 bool DivergesFrom(const Snapshot& next, const wire::LineageTip& held);
 // Whether `state` is below that version or is known to lack its last change, and no restore has settled that.
 bool SurelyLacks(const wire::State& state, const wire::LineageTip& held);
+// The same, whatever the numbers.
+bool SurelyLacksChange(const wire::State& state, const wire::LineageTip& held);
+// Whether `state` lists that host, or `kRouters`, as having held a change which it still lacks.
+bool AwaitsRestore(const wire::State& state, const std::string& holder);
+inline constexpr const char* kRouters = "routers";
+inline bool SameHistory(const wire::LineageTip& one, const wire::LineageTip& other) {
+  return one.run() == other.run() && one.change() == other.change();
+}
 // For operators. Two versions have the same one if they have the same last change.
 std::string HistoryName(const wire::LineageTip& tip);
 
 // A restore calls these for each history that it gives up, and then enters itself under a random id.
 void GiveUp(const wire::State& other, wire::State& restore);
 void GiveUp(const wire::LineageTip& other, wire::State& restore);
+void ListRestore(uint64_t id, wire::State& state);
 void EnterRestore(uint64_t id, wire::State& restore);
 bool HasRestore(const wire::State& state, uint64_t id);
 // The version that first held that restore, or that of `state` if the lineage has forgotten which.

@@ -1,4 +1,5 @@
 #include "tariff/store/guard/desk.h"
+#include "tariff/store/checksum.h"
 
 #include <grpcpp/grpcpp.h>
 #include <unistd.h>
@@ -76,6 +77,7 @@ class GrpcDesk final : public Desk, public wire::Guard::Service {
 
   std::optional<wire::GuardOrder> TakeOrder() override {
     const std::lock_guard lock(mutex_);
+    if (order_ && order_->has_restore()) report_.set_has_backup(true);
     return std::exchange(order_, std::nullopt);
   }
 
@@ -99,6 +101,14 @@ class GrpcDesk final : public Desk, public wire::Guard::Service {
   grpc::Status Order(grpc::ServerContext*, const wire::GuardOrder* order,
                      wire::GuardReport* report) override {
     const std::lock_guard lock(mutex_);
+    if (order->has_restore()) {
+      const uint32_t sum = Checksum(order->restore().snapshot());
+      const bool has_another =
+          (report_.has_backup() || (order_ && order_->has_restore())) && sum != backup_sum_;
+      if (has_another || report_.phase() != wire::GuardReport::WAITING || report_.has_position())
+        return {grpc::FAILED_PRECONDITION, "another restore has come first, or the member holds data"};
+      backup_sum_ = sum;
+    }
     order_ = *order;
     *report = report_;
     return grpc::Status::OK;
@@ -111,6 +121,8 @@ class GrpcDesk final : public Desk, public wire::Guard::Service {
   wire::GuardReport report_;
   std::shared_ptr<const std::string> seed_;
   std::optional<wire::GuardOrder> order_;
+  // Of the last backup that it was ordered to restore.
+  uint32_t backup_sum_ = 0;
   std::unique_ptr<grpc::Server> server_;
 };
 

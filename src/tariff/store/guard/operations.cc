@@ -166,7 +166,10 @@ absl::StatusOr<Version> Restore(const StoreAccess& access, const std::filesystem
   wire::GuardOrder order;
   order.mutable_restore()->set_snapshot(*std::move(backup));
   order.set_above(Number(above));
-  return Carry(access, order, {access.members.front()},
+  // So that one guard sees both of two restores, however their commands list the members.
+  const MemberStatus& first = *std::ranges::min_element(
+      *members, {}, [](const MemberStatus& member) { return member.report->address(); });
+  return Carry(access, order, {first.address},
                holdings.version() == 0 ? Version{} : std::max(above, Version{holdings.version()}));
 }
 
@@ -175,12 +178,15 @@ absl::StatusOr<Version> Recover(const StoreAccess& access, bool accept_loss, Ver
   if (!members.ok()) return members.status();
   std::vector<std::string> present;
   std::vector<const Report*> reports;
+  std::set<std::string> running;
   std::set<std::string> listed;
   std::set<std::string> absent;
   for (const auto& [address, report] : *members) {
     if (!report.ok()) continue;
     if (report->quorum())
       return absl::FailedPreconditionError("the store has a quorum, and needs no recovery");
+    // The command may have other names for the members than they have for each other, or two for one.
+    if (!running.insert(report->address()).second) continue;
     present.push_back(address);
     reports.push_back(&*report);
     listed.insert(report->members().begin(), report->members().end());
@@ -192,7 +198,7 @@ absl::StatusOr<Version> Recover(const StoreAccess& access, bool accept_loss, Ver
         "ones");
   }
   absent.merge(listed);
-  for (const std::string& address : present) absent.erase(address);
+  for (const std::string& address : running) absent.erase(address);
   std::vector<std::string> lacking(absent.begin(), absent.end());
   if (const Report* damaged = LastHolderIfDamaged(reports))
     lacking.push_back("the damaged log of " + damaged->address());

@@ -181,7 +181,7 @@ absl::Status StoreLink::Vet(Time now, const SnapshotPtr& stored) {
   stored_fleet_.reset();
   behind_.reset();
   behind_since_ = kNever;
-  if (!shared.ok()) return shared;
+  if (!shared.ok() && (fleet == 0 || own == 0 || fleet == own)) return shared;
   // An identity that came only from a colleague may be another fleet's.
   if (fleet == 0 && (own == 0 || EverReached() || IsBackupOf(*stored, *known_))) {
     // No node learns a version without an identity, so none can carry one from fleet to fleet.

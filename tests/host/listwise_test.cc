@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <stdexcept>
+
 #include "host/scheduler_rig.h"
 
 namespace tariff {
@@ -77,6 +79,18 @@ TEST_P(Listwise, ALongerListThanTheBaselinesIsScoredAnewAndTheBaselineKept) {
   };
   EXPECT_EQ(Serve(), "base");
   EXPECT_EQ(opened, 2);
+}
+
+TEST_P(Listwise, AFailedConclusionFallsBackOnlyToADepthThatWasRun) {
+  StartWith(R"(depths.base = { stages = [{ light = 100 }], quality = 1 }
+               depths.short = { stages = [{ light = 100 }, { heavy = 4 }], quality = 1.1 }
+               depths.long = { stages = [{ light = 100 }, { heavy = 8 }, { light = 5 }], quality = 3 })");
+  ASSERT_EQ(Serve(), "long");
+  on_conclude_ = [](const Depth& depth) {
+    if (depth.name == "long") throw std::runtime_error("every score is NaN");
+    return Ranked{};
+  };
+  EXPECT_EQ(Serve(), "base");
 }
 
 INSTANTIATE_TEST_SUITE_P(Lanes, Listwise,

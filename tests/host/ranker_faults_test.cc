@@ -45,6 +45,53 @@ TEST_F(RankerFaults, ASharedCallHasOneScorerThoughAPolicyRenumbersThem) {
   }
 }
 
+// The call that takes `wide`'s items along is back before the one ahead of it.
+TEST_F(RankerFaults, WhicheverItemFailsTheAnswerIsTheDeepestDepthThatEndsBeforeIt) {
+  interruptible_ = knows_places_ = false;
+  batch_items_ = 128;
+  call_ = FromMillis(1);
+  for (const bool malformed : {false, true}) {
+    for (int item = 0; item < 210; item += 10) {
+      Start(4, R"(scorers.light.item_cost_us = 50
+                  depths.base = { stages = [{ light = 150 }], quality = 1 }
+                  depths.wide = { stages = [{ light = 200 }], quality = 2 })");
+      FailFrom(INT32_MAX);
+      for (int request = 0; request < 20; ++request) Serve();
+      on_batch_ = [=](const Batch& batch, BatchResult& result) {
+        if (item < batch.begin || item >= batch.end) return;
+        result = {.started = result.started,
+                  .took = result.took,
+                  .failed = true,
+                  .malformed = malformed ? "bad" : ""};
+      };
+      const char* failure = malformed ? "bad" : "RANKER_FAILED";
+      EXPECT_EQ(Serve(), item < 150 ? failure : item < 200 ? "base" : "wide") << item;
+    }
+  }
+}
+
+TEST_F(RankerFaults, ItemsThatADeviceKeepsDeferringHoldUpNoBaseline) {
+  interruptible_ = false;
+  batch_items_ = 1000;
+  listwise_ = "heavy";
+  Start(1);
+  bool busy = true;
+  on_batch_ = [&](const Batch& batch, BatchResult& result) {
+    const bool deferred = busy && batch.stage == 1;
+    if (deferred) result = {.started = result.started};
+    transit_ = FromMillis(deferred ? 5 : 0);
+  };
+  for (int request = 0; request < 50; ++request, RunFor(FromMillis(20))) Admit(WantDeep);
+  RunFor(kWindow);
+  EXPECT_THAT(outcomes_,
+              testing::AllOf(testing::SizeIs(50), testing::Each(testing::Pair(testing::_, "base"))));
+  const uint64_t last = Admit(WantDeep);
+  RunFor(FromMillis(50));
+  busy = false;
+  RunFor(kWindow);
+  EXPECT_EQ(outcomes_[last], "deep");
+}
+
 TEST_F(RankerFaults, AFailingScorerStaysWithdrawnByNameThroughAChangeOfOrder) {
   Start(1);
   on_batch_ = [](const Batch& batch, BatchResult& result) {

@@ -54,12 +54,13 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   }
 
   void Adopt(const std::string& catalog) {
-    const wire::Policy policy = ParsePolicy("format = 1\ndeadline_ms = 180\n" + catalog + R"(
+    const wire::Policy policy =
+        ParsePolicy("format = 1\ndeadline_ms = " + std::to_string(deadline_ms_) + "\n" + catalog + R"(
         classes.plain = {}
         regions.east = {}
         cells.east-0 = { region = "east", matchers = ["a:1", "a:2"], hosts = { plain = 1 } })",
-                                            "rig")
-                                    .value();
+                    "rig")
+            .value();
     snapshot_ = Snapshot::Make(FirstState(policy)).value();
     pace().Adopt(now_, snapshot_->pipelines().first().catalog(),
                  std::vector<float>(policy.scorers_size(), 1));
@@ -164,7 +165,8 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   void OnRefusal(Time /*now*/, const Refusal& refusal) override { recorded_.push_back(refusal.reason); }
   void OnCut(Time /*now*/, std::span<const Compute> /*rooms*/, std::span<const Step> /*steps*/) override {}
 
-  // The first three are set before Start.
+  // The first four are set before Start.
+  int deadline_ms_ = 180;
   bool interruptible_ = true;
   int batch_items_ = 0;
   bool knows_places_ = true;

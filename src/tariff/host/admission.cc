@@ -21,6 +21,15 @@ float Faded(float baseline_load, Duration idle) {
   return baseline_load * std::exp(-static_cast<float>(Seconds(idle)) / kBaselineMemorySeconds);
 }
 
+// Of the jobs that have their baselines: the one whose further work is worth least for its cost. May be null.
+std::shared_ptr<Job> LeastWorthDepth(std::span<const std::shared_ptr<Job>> jobs) {
+  const std::shared_ptr<Job>* least = nullptr;
+  for (const std::shared_ptr<Job>& job : jobs) {
+    if (job->has_baseline() && (least == nullptr || job->YieldLeft() <= (*least)->YieldLeft())) least = &job;
+  }
+  return least != nullptr ? *least : nullptr;
+}
+
 }  // namespace
 
 void Scheduler::NoteBaseline(Time now, Compute cost) {
@@ -85,7 +94,9 @@ void Scheduler::WithdrawFailing(Time now, Job& job) {
 }
 
 void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool trial) {
-  const bool full = !hung_ && jobs_.size() >= kMaxJobs;
+  const JobPtr gives_way =
+      jobs_.size() >= kMaxJobs && !job->resumed() ? LeastWorthDepth(jobs_.all()) : nullptr;
+  const bool full = !hung_ && jobs_.size() >= kMaxJobs && !gives_way;
   if (hung_ || full || !ProbePriors(now, *job)) {
     // A ranker that hangs may only have stalled, so the request is worth sending again.
     const auto reason = full ? v1::Refusal::TOO_MANY_REQUESTS : v1::Refusal::NO_TIME;
@@ -105,6 +116,11 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
   if (const std::optional<Ledger::Refusal> why = Misfit(now, *job, may_bounce)) {
     Refuse(now, std::move(job), *why);
   } else {
+    if (gives_way) {
+      ++totals_.cuts;
+      gives_way->Stop(v1::Explanation::PRICE);
+      Leave(now, {gives_way});
+    }
     if (!job->resumed()) NoteBaseline(now, job->BaselineLeft());
     Extend(now, *job);
     if (lanes_.batch_items() > 0 && jobs_.size() > kLongQueue && lanes_.AnyIdle()) {

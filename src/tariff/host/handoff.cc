@@ -13,7 +13,8 @@ bool MayResume(const Pipeline& pipeline, Version version, const wire::Work& work
          Version{resume.version()} <= version && !work.study().judge();
 }
 
-DepthSet DepthsOfLeg(const Pipeline& pipeline, ScorerSet held, Duration time_left, wire::Work& work) {
+DepthSet DepthsOfLeg(const Pipeline& pipeline, ScorerSet held, DepthSet excluded, Duration time_left,
+                     wire::Work& work) {
   const Splits& splits = pipeline.splits();
   if (work.has_resume())
     return splits.Finished(splits.heads()[work.resume().head()], held) & pipeline.catalog().enabled();
@@ -28,7 +29,8 @@ DepthSet DepthsOfLeg(const Pipeline& pipeline, ScorerSet held, Duration time_lef
   handoff.set_reserved_us(std::clamp(spare, {}, Duration(handoff.reserved_us())).count());
   for (int index = 0; index < handoff.worth_size(); ++index) {
     const Splits::Head& head = splits.heads()[index];
-    const bool leads_on = (splits.Finished(head, ~ScorerSet{0}) & pipeline.catalog().enabled()) != 0;
+    const bool leads_on =
+        (splits.Finished(head, ~ScorerSet{0}) & pipeline.catalog().enabled() & ~excluded) != 0;
     if (!Holds(held, head.scorers) || !leads_on || !std::isfinite(handoff.worth(index)))
       handoff.set_worth(index, 0);
     if (handoff.worth(index) > 0) depths |= DepthSet{1} << head.depth;

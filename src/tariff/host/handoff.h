@@ -11,6 +11,8 @@ bool MayResume(const Pipeline& pipeline, Version version, const wire::Work& work
 
 // The depths that a host with these scorers may aim for, of the catalog with heads. It takes from the work's
 // `handoff` whatever the host cannot keep to.
-DepthSet DepthsOfLeg(const Pipeline& pipeline, ScorerSet held, Duration time_left, wire::Work& work);
+// A head is not sold if it leads only to depths that the ranking has `excluded`.
+DepthSet DepthsOfLeg(const Pipeline& pipeline, ScorerSet held, DepthSet excluded, Duration time_left,
+                     wire::Work& work);
 
 }  // namespace tariff

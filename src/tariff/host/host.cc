@@ -373,10 +373,11 @@ void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product&
   const Duration delay = std::max(Duration(work.margin_us()) - FromMillis(5), Duration::zero());
   // With so little time, a baseline that may be late is better than a refusal.
   const Duration margin = time_left < rhythm_.patience ? Duration::zero() : std::min(delay, time_left / 4);
+  const DepthSet excluded = (*ranking)->Excluded();
   const DepthSet depths = work.has_handoff() || work.has_resume()
-                              ? DepthsOfLeg(pipeline, product.scorers, time_left - margin, work)
+                              ? DepthsOfLeg(pipeline, product.scorers, excluded, time_left - margin, work)
                               : product.depths;
-  const DepthSet allowed = depths & ~(*ranking)->Excluded();
+  const DepthSet allowed = depths & ~excluded;
   auto job = std::make_shared<Job>(origin, now + time_left - margin, snapshot(), pipeline,
                                    *std::move(ranking), work, allowed, *product.pace);
   if (!config_.tells_warm_from_cold) job->IgnoreWarmth();
@@ -401,6 +402,7 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
   if (!provisional) reply.set_lane_us(job.spent().count());
   if (job.AddsNothing()) {
     reply.mutable_refusal();
+    reply.set_warning(job.Warning());
     return Reply(now, job, std::move(message));
   }
   reply.set_provisional(provisional);

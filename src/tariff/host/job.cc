@@ -299,8 +299,13 @@ void Job::Isolate(int scorer) {
   Refresh();
 }
 
-void Job::FailFrom(int item) {
-  if (!has_baseline_) status_.Update(absl::InternalError("the ranker failed"));
+void Job::FailFrom(int item, const std::string& malformed) {
+  // Optional items may have gone along with the baseline's last, and be back before its others.
+  const std::vector<Stage>& baseline = catalog().depths()[kBaseline].stages;
+  if (!has_baseline_ && (baseline.size() > 1 || item < baseline.front().items)) {
+    status_.Update(malformed.empty() ? absl::InternalError("the ranker failed")
+                                     : absl::InvalidArgumentError(malformed));
+  }
   for (DepthSet rest = allowed_; rest != 0; rest &= rest - 1) {
     const int depth = std::countr_zero(rest);
     if (!progress_.EndsBefore(catalog().depths()[depth], item)) allowed_ &= ~(DepthSet{1} << depth);
@@ -337,8 +342,14 @@ Batch Job::Take(int items, bool optional) {
   if (has_baseline_) progress_.Commit();
   steps_.Invalidate();
   Refresh();
-  return {ranking_, claim.stage, claim.items.begin, claim.items.end, FromMillis(cost.amount) + Duration(1),
-          scorer,   whole};
+  return {ranking_,
+          claim.stage,
+          claim.items.begin,
+          claim.items.end,
+          FromMillis(cost.amount) + Duration(1),
+          scorer,
+          whole,
+          due_};
 }
 
 void Job::NoteWarmth(int scorer, const Pace& pace) {
@@ -359,14 +370,11 @@ bool Job::Return(const Batch& batch, const BatchResult& result,
   steps_.Invalidate();
   has_baseline_ = has_baseline_ || progress_.Completes(catalog().depths()[kBaseline]);
   for (int depth = target_; depth != kBaseline; depth = catalog().depths()[depth].parent) {
-    if (Has(allowed_, depth) && worth(depth) > worth(best_) &&
-        progress_.Completes(catalog().depths()[depth])) {
-      best_ = depth;
-    }
+    if (!Has(allowed_ & ~completed_, depth) || !progress_.Completes(catalog().depths()[depth])) continue;
+    completed_ |= DepthSet{1} << depth;
+    if (worth(depth) > worth(best_)) best_ = depth;
   }
   if (worth(target_) <= worth(best_)) target_ = best_;
-  if (!result.malformed.empty() && !has_baseline_)
-    status_.Update(absl::InvalidArgumentError(result.malformed));
   Refresh();
   return borne_out;
 }

@@ -126,6 +126,8 @@ class Job : public std::enable_shared_from_this<Job> {
   // What no lane has taken: of the baseline, and of all the way to the target.
   Compute BaselineLeft() const { return baseline_left_; }
   Compute Left() const { return left_; }
+  // What the rest of that way adds, for its cost.
+  Price YieldLeft() const { return (worth(target_) - worth(best_)) / std::max(left_, Compute{1e-6F}); }
   // The steps beyond the best depth so far, among depths that cost at most `room`.
   const Hull& StepsWithin(Compute room);
   // Aims for those of them that were chosen. Returns whether that gives up worth that was planned before.
@@ -145,7 +147,8 @@ class Job : public std::enable_shared_from_this<Job> {
   // A call that it shared has failed as a whole. Its other calls of that scorer are its own.
   void Isolate(int scorer);
   // The ranker has failed from this item of the open stage on. Only depths that end before it are left.
-  void FailFrom(int item);
+  // `malformed` is the cause, if the fault is the request's.
+  void FailFrom(int item, const std::string& malformed);
   // Not OK once it can have no answer. InvalidArgument if the fault is the request's.
   const absl::Status& status() const { return status_; }
 
@@ -194,6 +197,8 @@ class Job : public std::enable_shared_from_this<Job> {
   absl::Status Conclude(bool baseline);
   // Fills in that ranking, and the explanation if the request asked for one. Returns its depth.
   int Answer(v1::Answer& answer);
+  // What the ranking has passed over, whichever depth it is answered at.
+  std::string Warning() const;
   bool answered() const { return baseline_.has_value() || resumed(); }
   v1::Explanation* explanation() { return explanation_.get(); }
 
@@ -241,8 +246,8 @@ class Job : public std::enable_shared_from_this<Job> {
   void DropLeftOut(const wire::Work& work);
   void AddJudge(const wire::Work& work);
   bool Judged() const { return with_judge_ && best_ == with_judge_->depth_count() - 1; }
-  // The best depth so far that can be answered at.
-  int best() const;
+  // The best of these depths that can be answered at, or else the baseline.
+  int BestOf(DepthSet depths) const;
   Compute CostOf(int depth) const;
   absl::Status ConcludeAt(int depth, std::optional<Ranked>& ranked) const;
   Worth worth(int depth) const { return steps_.worth(depth); }
@@ -279,6 +284,8 @@ class Job : public std::enable_shared_from_this<Job> {
   bool has_baseline_ = false;
   bool aimed_ = false;
   bool host_is_busy_ = false;
+  // The depths that it has reached on its way, and the one of them that is worth most.
+  DepthSet completed_ = 0;
   int best_ = kBaseline;
   int target_ = kBaseline;
   Price cleared_;

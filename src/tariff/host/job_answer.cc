@@ -48,30 +48,40 @@ absl::Status Job::ConcludeAt(int depth, std::optional<Ranked>& ranked) const {
       absl::StrCat("the answer would be ", bytes, " bytes, and the limit is ", kMaxRankedBytes));
 }
 
-int Job::best() const {
-  if (Judged()) return catalog().depths().back().parent;
-  int depth = best_;
-  while (leg_ && depth != kBaseline &&
-         !(Has(servable_, depth) && progress_.Completes(catalog().depths()[depth])))
-    depth = catalog().depths()[depth].parent;
-  return depth;
+int Job::BestOf(DepthSet depths) const {
+  int best = kBaseline;
+  Worth most = worth(resumed() ? pipeline_.splits().heads()[leg_->head.value_or(0)].depth : kBaseline);
+  for (const int depth : catalog().parents_first()) {
+    if (Has(depths & servable_, depth) && (worth(depth) > most || (depth == best_ && worth(depth) == most)) &&
+        progress_.Completes(catalog().depths()[depth])) {
+      best = depth;
+      most = worth(depth);
+    }
+  }
+  return best;
 }
 
 absl::Status Job::Conclude(bool baseline) {
   const absl::Status kept = baseline || !leg_ || resumed() ? absl::OkStatus() : EndFirstLeg();
   absl::Status first;
-  for (concluded_ = baseline ? kBaseline : best(); concluded_ != kBaseline;) {
-    const int parent = catalog().depths()[concluded_].parent;
-    if (first.ok() || (Has(servable_, concluded_) && worth(concluded_) > worth(parent)))
-      first.Update(ConcludeAt(concluded_, deeper_));
+  DepthSet left = baseline ? 0 : completed_;
+  concluded_ = !baseline && Judged() ? catalog().depths().back().parent : BestOf(left);
+  for (; concluded_ != kBaseline; concluded_ = BestOf(left)) {
+    first.Update(ConcludeAt(concluded_, deeper_));
     if (deeper_) return first.ok() ? kept : first;
     stop_ = v1::Explanation::FAILURE;
-    concluded_ = parent;
+    left &= ~(DepthSet{1} << concluded_);
   }
   if (!answered()) status_.Update(ConcludeAt(kBaseline, baseline_));
   first.Update(status_);
   first.Update(kept);
   return first;
+}
+
+std::string Job::Warning() const {
+  std::string warning;
+  Contain([&] { warning = ranking_->Warning(); }).IgnoreError();
+  return warning.empty() ? warning : AsCause(warning);
 }
 
 int Job::Answer(v1::Answer& answer) {
@@ -82,6 +92,8 @@ int Job::Answer(v1::Answer& answer) {
     if (!ranked->payload.empty()) answer.set_payload(ranked->payload);
     if (ranked->quality) answer.set_quality(*ranked->quality);
   }
+  if (std::string warning = answer.warning().empty() ? Warning() : ""; !warning.empty())
+    answer.set_warning(std::move(warning));
   answer.set_depth(catalog().depths()[concluded_].name);
   if (sampled_ || costs_.callers_costs()) costs_.Report(*answer.mutable_measured());
   if (sampled_ && !resumed()) MeasureQuality(*answer.mutable_measured());
@@ -95,7 +107,7 @@ void Job::MeasureQuality(v1::Measured& measured) const {
   if (!baseline_) ConcludeAt(kBaseline, again).IgnoreError();
   if (const std::optional<Ranked>& baseline = baseline_ ? baseline_ : again; baseline && baseline->quality)
     measured.set_baseline_quality(*baseline->quality);
-  if (!Judged() || concluded_ != best()) return;
+  if (!Judged() || concluded_ != catalog().depths().back().parent) return;
   std::optional<Ranked> judged;
   ConcludeAt(best_, judged).IgnoreError();
   if (judged && judged->score) measured.set_verdict(*judged->score);

@@ -23,6 +23,8 @@ struct Batch {
   int scorer = 0;
   // Of a listwise scorer: a lane scores all of the items at once, or none.
   bool whole = false;
+  // Its request's.
+  Time due = kNever;
 
   int size() const { return end - begin; }
 };

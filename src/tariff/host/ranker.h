@@ -47,6 +47,10 @@ class Ranking {
   // The answer at a depth whose items have all been scored. Lanes may be scoring other items meanwhile.
   virtual Ranked Conclude(const Depth& depth) = 0;
 
+  // For the caller: what it has passed over so far, at any depth. It is asked for each reply whose `Ranked`
+  // has no warning, and lanes may be scoring meanwhile.
+  virtual std::string Warning() { return {}; }
+
   // These two are for a ranker that Resumes. Kept gives the items that Open would pick for a later stage,
   // best first. The stages before it are complete, though lanes may be scoring other items.
   virtual std::vector<uint64_t> Kept(const Depth& /*depth*/, int /*stage*/) { return {}; }
@@ -82,6 +86,10 @@ struct Slice {
   // How long the call waited for a device that other lanes were using. It is not charged. Set it on one
   // slice.
   Duration waited{};
+  // The ranker has left its items unscored, rather than wait longer for that device. They are offered again.
+  bool deferred = false;
+  // For the ranker to read: its scores are of no use after this.
+  Time due = kNever;
 };
 
 class Ranker {

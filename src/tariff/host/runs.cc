@@ -5,8 +5,8 @@
 namespace tariff {
 
 Runs::Run& Runs::Open(Time now, uint64_t key, Time due) {
-  for (; !finished_.empty() && finished_.front().first <= now; finished_.pop_front())
-    runs_.erase(finished_.front().second);
+  for (; !finished_.empty() && finished_.top().first <= now; finished_.pop())
+    runs_.erase(finished_.top().second);
   return runs_[key] = {.due = due};
 }
 
@@ -20,7 +20,7 @@ void Runs::End(uint64_t key) {
   if (!run.answered()) return static_cast<void>(runs_.erase(key));
   run.finished = true;
   run.copies.clear();
-  finished_.emplace_back(run.due, key);
+  finished_.emplace(run.due, key);
 }
 
 std::vector<uint64_t> Runs::KeysOn(LinkId link) const {

@@ -1,7 +1,9 @@
 #pragma once
 
-#include <deque>
+#include <functional>
+#include <queue>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -44,8 +46,9 @@ class Runs {
 
  private:
   absl::flat_hash_map<uint64_t, Run> runs_;
-  // The finished runs, oldest first: when each is due, and its key.
-  std::deque<std::pair<Time, uint64_t>> finished_;
+  // When a finished run is due, and its key. Products' deadlines differ, so they do not finish in that order.
+  using Finished = std::pair<Time, uint64_t>;
+  std::priority_queue<Finished, std::vector<Finished>, std::greater<>> finished_;
 };
 
 }  // namespace tariff

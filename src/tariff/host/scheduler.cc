@@ -131,7 +131,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
       failing_.OnBatch(now, call.scorer, job->kind(), job->origin().id, part.failed, part.lost || overran);
     if (!part.failed) continue;
     totals_.ranker_failures += part.malformed.empty() ? 1 : 0;
-    job->FailFrom(batch.begin + part.scored);
+    job->FailFrom(batch.begin + part.scored, part.malformed);
     // A call that was lost in a stall says nothing of its request, which is worth sending again.
     if (call.start < revived_at_ && absl::IsInternal(job->status()) && job->queued())
       Refuse(now, job, {.reason = v1::Refusal::NO_TIME});

@@ -16,7 +16,11 @@ constexpr Duration kLogEvery = std::chrono::seconds(10);
 
 CallOutcome::CallOutcome(const Call& call) {
   for (const Batch& batch : call.batches)
-    slices.push_back({batch.ranking.get(), batch.stage, batch.begin, batch.end});
+    slices.push_back({.ranking = batch.ranking.get(),
+                      .stage = batch.stage,
+                      .begin = batch.begin,
+                      .end = batch.end,
+                      .due = batch.due});
 }
 
 void CallOutcome::Fail(const absl::Status& status) {
@@ -51,7 +55,8 @@ void RealLanes::Finished(int lane, const CallOutcome& outcome) {
     items_so_far += items(slice);
     const Time end =
         outcome.started + std::chrono::round<Duration>(own_so_far * scale) + rest * items_so_far / all_items;
-    const int scored = slice.status.ok() || outcome.ends_at_failure ? slice.end - slice.begin : 0;
+    const bool ran = !slice.deferred && (slice.status.ok() || outcome.ends_at_failure);
+    const int scored = ran ? slice.end - slice.begin : 0;
     const size_t index = result.size();
     result.push_back({.scored = scored, .started = start, .took = end - start, .lost = outcome.lost});
     if (index < outcome.returned.size()) result.back().returned = std::min(outcome.returned[index], scored);

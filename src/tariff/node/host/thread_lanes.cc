@@ -130,6 +130,7 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
       outcome.started += waited;
       outcome.took -= waited;
     }
+    if (std::ranges::all_of(outcome.slices, &Slice::deferred)) outcome.took = {};
     return outcome;
   }
 

@@ -1,0 +1,43 @@
+// What the first host of a handoff runs, and answers at.
+#include "host/scheduler_rig.h"
+#include "tariff/host/handoff.h"
+
+namespace tariff {
+namespace {
+
+class FirstLeg : public SchedulerRig {
+ protected:
+  void SellEveryHead(wire::Work& work) const {
+    work.mutable_handoff()->mutable_worth()->Resize(static_cast<int>(pipeline().splits().heads().size()),
+                                                    0.5F);
+  }
+};
+
+TEST_F(FirstLeg, AnswersAtItsBestDepthThoughAShallowerHeadIsSoldForMore) {
+  Start(1, R"(scorers = { light.item_cost_us = 50, heavy.item_cost_us = 500 }
+              depths.base = { stages = [{ light = 100 }], quality = 1 }
+              depths.wide = { stages = [{ light = 200 }], quality = 1.1 }
+              depths.deep = { stages = [{ light = 100 }, { heavy = 20 }], quality = 1.6 }
+              depths.both = { stages = [{ light = 200 }, { heavy = 20 }], quality = 9 })");
+  on_batch_ = [](const Batch& batch, BatchResult& result) {
+    if (batch.stage == 1) result = {.started = result.started, .failed = true};
+  };
+  EXPECT_EQ(Serve([this](wire::Work& work) { SellEveryHead(work); }), "wide");
+}
+
+TEST_F(FirstLeg, SellsNoHeadThatNeedsAnExcludedScorer) {
+  Start(1, R"(scorers = { light.item_cost_us = 50, mid.item_cost_us = 100, heavy.item_cost_us = 500 }
+              depths.base = { stages = [{ light = 100 }], quality = 1 }
+              depths.other = { stages = [{ light = 400 }, { heavy = 20 }], quality = 2 }
+              depths.full = { stages = [{ light = 400 }, { mid = 50 }, { heavy = 20 }], quality = 3 })");
+  const int mid = pipeline().catalog().FindScorer("mid").value_or(0);
+  wire::Work work;
+  SellEveryHead(work);
+  DepthsOfLeg(pipeline(), ~ScorerSet{0}, pipeline().catalog().Using(mid), FromMillis(180), work);
+  ASSERT_EQ(work.handoff().worth_size(), 2);
+  for (int head = 0; head < 2; ++head)
+    EXPECT_EQ(work.handoff().worth(head) == 0, Has(pipeline().splits().heads()[head].scorers, mid));
+}
+
+}  // namespace
+}  // namespace tariff

@@ -1,0 +1,43 @@
+// What a host holds is bounded, and never at the cost of a baseline.
+#include <gmock/gmock.h>
+
+#include "host/scheduler_rig.h"
+#include "tariff/host/runs.h"
+
+namespace tariff {
+namespace {
+
+using FullQueue = SchedulerRig;
+
+TEST_F(FullQueue, TheLeastValuableDepthGivesWayToABaseline) {
+  deadline_ms_ = 60'000;
+  item_us_ = {{"light", 1}, {"heavy", 1000}};
+  Start(1, R"(scorers = { light.item_cost_us = 1, heavy.item_cost_us = 1000 }
+              depths.base = { stages = [{ light = 10 }], quality = 1 }
+              depths.deep = { stages = [{ light = 10 }, { heavy = 10 }], quality = 2 })");
+  const auto cheap = [](uint64_t id) { return id % 2 == 0; };
+  for (uint64_t id = 1; id <= 5000; ++id, RunFor(Duration(500)))
+    Admit([&](wire::Work& work) { work.set_value(cheap(id) ? 1 : 1000); });
+  EXPECT_THAT(recorded_, testing::IsEmpty());
+  int cut = 0;
+  for (const auto& [id, depth] : outcomes_) {
+    cut += depth == "base" ? 1 : 0;
+    ASSERT_TRUE(depth == "deep" || cheap(id)) << id << " " << depth;
+  }
+  EXPECT_GT(cut, 500);
+}
+
+TEST(Runs, AnAnswerIsForgottenWhenItIsDueThoughAnEarlierOneIsNot) {
+  Runs runs;
+  const auto at = [](int second) { return Time(std::chrono::seconds(second)); };
+  for (const int due : {30, 1}) {
+    runs.Open(at(0), due, at(due)).latest = "an answer";
+    runs.End(due);
+  }
+  runs.Open(at(2), 3, at(3));
+  EXPECT_EQ(runs.Find(1), nullptr);
+  EXPECT_NE(runs.Find(30), nullptr);
+}
+
+}  // namespace
+}  // namespace tariff

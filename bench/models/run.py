@@ -97,7 +97,7 @@ def main() -> None:
     sys.path.append(str(folder))
     api = importlib.import_module("tariff.v1.ranking_pb2")
     onnx.save(network(options.widths), str(folder / "net.onnx"))
-    (folder / "models.toml").write_text('scorers.net.file = "net.onnx"\n')
+    (folder / "models.toml").write_text('scorers.net = { file = "net.onnx", listwise = false }\n')
     (folder / "policy.toml").write_text(POLICY.format(**vars(options)))
 
     command = [ROOT / "examples/fleet.sh", folder / "policy.toml", folder / "fleet", ip]

@@ -116,5 +116,5 @@ def export(model: Model, scorers: Collection[str], products: Collection[str], fo
         graph.save(score, folder / f"{scorer}.onnx")
         for product in products:
             manifest += [f"[products.{product}.scorers.{scorer}]"]
-            manifest += [f'file = "{scorer}.onnx"', 'inputs.movie = "$id"']
+            manifest += [f'file = "{scorer}.onnx"', 'inputs.movie = "$id"', "listwise = false"]
     (folder / "models.toml").write_text("\n".join(manifest) + "\n")

@@ -64,7 +64,8 @@ class ModelFleet(ExampleFleet):
         """Lists of values go as their first element's type."""
         def values(lists):
             kinds = {float: "floats", int: "ints", str: "strings"}
-            return {name: self._api.Values(**{kinds[type(it[0])]: it}) for name, it in lists.items()}
+            return {name: self._api.Values(**{kinds[type(it[0])]: it} if it else {})
+                    for name, it in lists.items()}
 
         candidates = self._api.Candidates(ids=ids, features=values(features), context=values(context or {}))
         request = self._api.RankRequest(value=value, candidates=candidates, answer_items=answer_items)

@@ -153,6 +153,18 @@ def test_a_second_host_adds_depth_and_can_cost_nothing_else(kind, request, site)
     expect_only_the_first_host()
 
 
+def test_the_second_hosts_warning_comes_with_the_first_hosts_answer(site, from_onnx, tmp_path):
+    with open(tmp_path / "second/models.toml", "a") as manifest:
+        manifest.write('inputs.x = "newer"\n')
+    site.fleet.start(write_policy(site.policy, from_onnx.policy, 900))
+    for number, command in enumerate(from_onnx.hosts):
+        site.fleet.add_host(number, *command)
+    from_onnx.request.value = 1000
+    answer = wait_for(lambda: (it := site.rank(from_onnx.request, timeout=5).answer).warning and it)
+    assert answer.depth == "quick"
+    assert answer.warning == "for the scorer second, the request lacks the feature 'newer'"
+
+
 def test_a_grpc_ranker_that_reports_hits_gets_its_users_back(site, speller, api):  # noqa: F811
     module, serve = speller
 

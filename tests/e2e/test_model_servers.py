@@ -39,17 +39,23 @@ def strings_of(raw):
 
 
 class Server:
-    """Each model scores x @ (2, -1), plus the bytes of a text. Only `first` answers in raw form."""
+    """Each model scores x @ (2, -1), plus the bytes of a text, and then applies its version's function.
+
+    A call that names no version gets the newest. Only `first` answers in raw form.
+    """
 
     def __init__(self, messages, address):
         self.ready = {"first": True, "second": True}
         self._messages, self._address = messages, address
+        self.versions = {"3": lambda scores: scores}
+        self.lists_versions = True
+        self.on_call = lambda request, texts, context: None
         self.texts = []
         self.overlapped = False
         self._device = threading.Lock()
 
     def _find(self, name, version, context):
-        if name not in self.ready or version not in ("", "3"):
+        if name not in self.ready or version not in ("", *self.versions):
             context.abort(grpc.StatusCode.NOT_FOUND, f"no model {name} of version {version}")
 
     def _is_ready(self, request, context):
@@ -57,7 +63,8 @@ class Server:
         return self._messages.ModelReadyResponse(ready=self.ready[request.name])
 
     def _metadata(self, request, _context):
-        metadata = self._messages.ModelMetadataResponse(name=request.name, versions=["3"])
+        listed = list(self.versions) if self.lists_versions else []
+        metadata = self._messages.ModelMetadataResponse(name=request.name, versions=listed)
         metadata.inputs.add(name="x", datatype="FP32", shape=[-1, 2])
         metadata.inputs.add(name="text", datatype="BYTES", shape=[-1])
         metadata.outputs.add(name="label", datatype="INT64", shape=[-1])
@@ -72,6 +79,7 @@ class Server:
         assert [it.name for it in request.outputs] == ["y"]
         x = np.frombuffer(request.raw_input_contents[0], "<f4")
         texts = [*strings_of(request.raw_input_contents[1])]
+        self.on_call(request, texts, context)
         self.overlapped |= self._device.locked()
         with self._device:
             time.sleep(0.001)
@@ -79,7 +87,9 @@ class Server:
         if rows > LARGEST_BATCH or b"forbidden" in texts:
             context.abort(grpc.StatusCode.INVALID_ARGUMENT, "too large a batch, or a forbidden word")
         scores = (x.reshape(rows, 2) @ [2.0, -1.0] + [len(text) for text in texts]).astype("<f8")
-        response = self._messages.ModelInferResponse(model_name=request.model_name)
+        version = request.model_version or max(self.versions)
+        scores = self.versions[version](scores)
+        response = self._messages.ModelInferResponse(model_name=request.model_name, model_version=version)
         output = response.outputs.add(name="y", datatype="FP64", shape=[rows, 1])
         if request.model_name == "first":
             response.raw_output_contents.append(scores.tobytes())
@@ -98,7 +108,7 @@ class Server:
             for name, (serve, call) in methods.items()
         }
         service = grpc.method_handlers_generic_handler("inference.GRPCInferenceService", handlers)
-        self._server = grpc.server(ThreadPoolExecutor(4), [service])
+        self._server = grpc.server(ThreadPoolExecutor(8), [service])
         self._server.add_insecure_port(self._address)
         self._server.start()
 
@@ -144,6 +154,89 @@ def test_a_host_waits_for_its_server_and_outlives_it(shop, server):
     assert [shop.scores(**REQUEST) for _ in range(10)] == [SCORES] * 10
 
 
+def test_a_host_starts_without_a_model_that_its_server_lacks_and_takes_it_up_later(shop, server):
+    del server.ready["second"]
+    shop.describe(server.scorer("first") + server.scorer("second"))
+    shop.start_with(TWO_SCORERS)
+    shop.await_ready()
+    assert "NOT_FOUND: no model second" in shop.host_log(0)
+    assert shop.rank(**REQUEST).depth == "quick"
+    server.ready["second"] = True
+    wait_for(lambda: shop.rank(**REQUEST).depth == "deep")
+
+
+@pytest.mark.parametrize("listed", [True, False])
+def test_only_a_version_that_has_been_checked_gives_scores(shop, server, listed):
+    server.lists_versions = listed
+    shop.describe(server.scorer("first"))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    seen = set()
+
+    def ask():
+        """Its list takes three calls."""
+        scores = shop.scores(range(250), {"text": [""], "x": [1, 1]}, answer_items=250)
+        seen.add(frozenset(scores.values()))
+
+    server.versions = server.versions | {"4": lambda scores: scores / scores.sum()}
+    wait_for(lambda: ask() or "its earlier model stays" in shop.host_log(0))
+    ask()
+    server.versions = server.versions | {"5": lambda scores: 2 * scores}
+    wait_for(lambda: ask() or {2} in seen)
+    assert seen == {frozenset({1}), frozenset({2})}
+
+
+def test_a_server_that_rejects_every_call_makes_no_request_malformed(shop, server):
+    shop.describe(server.scorer("first"))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    server.on_call = lambda _, __, context: context.abort(grpc.StatusCode.INVALID_ARGUMENT, "not ready yet")
+    refusal = shop.call(**REQUEST).refusal
+    assert refusal.reason == refusal.RANKER_FAILED
+
+
+def test_a_value_that_fails_a_servers_whole_batch_is_only_its_own_requests_error(shop, server):
+    pair, batch = threading.Barrier(2), [None, None]
+
+    def run_together(_request, texts, context):
+        try:
+            batch[pair.wait(0.01)] = texts
+            pair.wait(1)
+            texts = batch[0] + batch[1]
+        except threading.BrokenBarrierError:
+            pair.reset()
+        if b"secret" in texts:
+            context.abort(grpc.StatusCode.INVALID_ARGUMENT, "it is secret")
+
+    def ask(turn):
+        if turn % 2:
+            return shop.scores(**REQUEST) == SCORES
+        return "it is secret" in shop.error([1], x=[0, 0], text=["secret"])
+
+    server.on_call = run_together
+    shop.describe(server.scorer("first", f"batch_items = {LARGEST_BATCH}\nserver_calls = 2"))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    with ThreadPoolExecutor(2) as pool:
+        for _ in range(15):
+            assert all(pool.map(ask, range(2)))
+
+
+def test_an_optional_model_whose_calls_hang_costs_only_its_depth(shop, server):
+    shop.describe(server.scorer("first", f"batch_items = {LARGEST_BATCH}\nserver_calls = 2")
+                  + server.scorer("second"))
+    shop.start_with(TWO_SCORERS)
+    shop.await_ready()
+    wait_for(lambda: shop.rank(**REQUEST).depth == "deep")
+    mended = threading.Event()
+    server.on_call = lambda request, *_: request.model_name == "second" and mended.wait()
+    try:
+        assert [shop.rank(**REQUEST).depth for _ in range(4)] == ["quick"] * 4
+    finally:
+        mended.set()
+    wait_for(lambda: shop.rank(**REQUEST).depth == "deep")
+
+
 def test_a_model_that_is_not_ready_costs_only_its_depth(shop, server):
     shop.describe(server.scorer("first") + server.scorer("second"))
     shop.start_with(TWO_SCORERS)
@@ -155,8 +248,6 @@ def test_a_model_that_is_not_ready_costs_only_its_depth(shop, server):
 
 
 @pytest.mark.parametrize("keys, cause", [
-    ('model = "third"', "NOT_FOUND: no model third"),
-    ('version = "4"', "no model first of version 4"),
     ('version = "3"', "too large a batch, or a forbidden word; if it takes fewer, state its batch_items"),
     ('inputs.y = "x"', "has no input 'y', only 'x' [?, 2], 'text' [?]"),
 ])

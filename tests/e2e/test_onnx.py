@@ -1,9 +1,11 @@
 """ONNX files behind `tariff-host --models`: the manual's page, models as people export them, and reloads."""
 
 import os
+import platform
 import re
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 
@@ -38,8 +40,9 @@ def shop(tmp_path, api):  # noqa: F811
 def serve(fleet, first, keys="", depths=ONE_SCORER, external=False):
     models.save(first, fleet.models / "first.onnx", external)
     fleet.describe(FIRST + keys)
-    fleet.start_with(depths)
+    host = fleet.start_with(depths)
     fleet.await_ready()
+    return host
 
 
 @pytest.fixture(scope="module")
@@ -87,10 +90,11 @@ def test_any_batch_dimension_type_and_form_of_output_gives_the_same_scores(switc
     assert fleet.scores(IDS, x=X) == fleet.scores(IDS, x=list(map(int, X))) == LINEAR
 
 
+@pytest.mark.parametrize("classes", [(0, 1), (1, 0)])
 @pytest.mark.parametrize("as_maps", [False, True])
-def test_a_classifier_scores_by_its_second_class(switch, as_maps):
+def test_a_classifier_scores_by_its_second_class(switch, as_maps, classes):
     expected = {item: 1 / (1 + np.exp(-score)) for item, score in LINEAR.items()}
-    assert switch(models.classifier(as_maps)).scores(IDS, x=X) == approx(expected, abs=1e-5)
+    assert switch(models.classifier(as_maps, classes)).scores(IDS, x=X) == approx(expected, abs=1e-5)
 
 
 def test_a_column_picks_one_of_several_heads(switch):
@@ -105,16 +109,68 @@ def test_an_input_for_the_whole_list_comes_from_the_context(switch):
 
 
 def test_strings_reach_a_model(switch):
-    assert switch(models.colours()).scores(IDS, colour=["red", "", "blue"]) == {7: 1, 8: 0, 9: 2}
+    fleet = switch(models.colours())
+    assert fleet.scores(IDS, colour=["red", "", "blue"]) == {7: 1, 8: 0, 9: 2}
+    assert fleet.scores([7], colour=["red\0dish"]) == {7: 0}
+
+
+@pytest.mark.parametrize("kind, most", [
+    (T.INT32, 2**31 - 1), (T.INT64, 2**63 - 1), (T.UINT64, 2**64 - 1), (T.DOUBLE, 2**53), (T.FLOAT, 2**24),
+])
+def test_ids_arrive_exactly_or_are_an_error_and_scores_keep_their_order(switch, kind, most):
+    fleet = switch(models.echo(kind), 'inputs.x = "$id"')
+    assert fleet.rank([most - 2, most, most - 1]).items == [most, most - 1, most - 2]
+    if kind != T.UINT64:
+        assert f"holds {2**64 - 2}" in fleet.error([2**64 - 2])
+
+
+@pytest.mark.parametrize("kind, value", [(T.UINT64, -1), (T.FLOAT16, 70_000), (T.FLOAT16, 70_000.0)])
+def test_a_number_outside_its_inputs_range_is_an_error(switch, kind, value):
+    assert f"holds {value:.0f}" in switch(models.echo(kind)).error([7], x=[value])
+
+
+@pytest.mark.parametrize("operator, score", [("Div", 3), ("Mod", 1)])
+@pytest.mark.parametrize("kind, divisor", [(T.INT64, "n"), (T.INT32, "n"), (T.INT64, 1)])
+def test_a_division_by_zero_is_its_requests_error(switch, operator, score, kind, divisor):
+    fleet = switch(models.quotient(operator, kind, divisor), "sample.by = 1")
+    if platform.machine() == "x86_64":
+        for ids in ([7], IDS):
+            assert "by zero" in fleet.error(ids, {"x": [7], "by": [0]})
+    assert fleet.scores([7], {"x": [7], "by": [2]}) == {7: score}
+
+
+@pytest.mark.parametrize("items, user, scores, reshaped, history", [
+    (["b", "n", 2], [1, 1], ["b", "n"], [1, -1], 1),
+    (["b", "n", 2], [1, 1], ["n"], [-1], 1),
+    (["b", "n", 2], ["b", 2], ["rows", 1], [-1, 1], 2),
+    ([1, "n", 2], [1, 1], None, [-1], 1),
+    (["n", 2], [1, 4], [1, "n"], [1, -1], 4),
+    ([1, 3, 2], [1, 3], [1, 3], [1, -1], 3),
+    ([1, "n", 2], [1, "h"], [1, "n"], [1, -1], 1),
+    ([1, "n", 2], [1, "h"], [1, "n"], [1, -1], 5),
+    (["n", 2], ["h"], ["n"], [-1], 1),
+    (["n", 2], [1, "h"], ["n"], [-1], 0),
+], ids=str)
+def test_a_list_and_its_context_fill_inputs_of_any_layout(switch, items, user, scores, reshaped, history):
+    fleet = switch(models.above_the_mean(items, user, scores, reshaped), "listwise = true")
+    expected = {item: score - 2 + history for item, score in LINEAR.items()}
+    assert fleet.scores(IDS, {"user": [1.0] * history}, x=X) == expected
+
+
+@pytest.mark.parametrize("axes", [["list", "item"], ["item", "list"]], ids=str)
+def test_a_lists_items_may_come_before_or_after_its_batch(switch, axes):
+    fleet = switch(models.product_with_the_mean(axes), 'inputs.x = "$id"\nlistwise = true')
+    assert fleet.scores(IDS) == {7: 56, 8: 64, 9: 72}
 
 
 def test_a_sample_warms_up_a_model_that_rejects_made_up_values(switch):
     fleet = switch(models.one_hot(), 'sample.colour = "red"')
     assert fleet.scores([7, 8], colour=["blue", "red"]) == {7: 1, 8: 0}
+    assert "Unknown Category" in fleet.error([7], colour=["green"])
 
 
 def test_a_request_that_a_model_rejects_harms_none_that_share_its_run(switch):
-    fleet = switch(models.table(100), 'inputs.item = "$id"')
+    fleet = switch(models.table(100), 'inputs.item = "$id"\nlistwise = false')
 
     def ask(turn):
         if turn % 10 == 0:
@@ -146,6 +202,8 @@ def test_bad_requests_get_their_causes(switch):
     assert "holds 4294967296" in fleet.error([1], x=[2**32, 1])
     assert "has strings" in fleet.error([1], x=["a", "b"])
     assert "the limit is 50000" in fleet.error(range(50_001))
+    fleet = switch(models.linear(width=None), "sample.x = [1, 2]")
+    assert "repeated for each item" in fleet.error(range(1000), {"x": [1] * 40_000})
 
 
 def test_lists_may_be_empty_repetitive_or_long(switch):
@@ -177,6 +235,10 @@ def test_an_item_whose_score_is_nan_is_left_out(switch):
     (models.linear(), "sample.x = [1, 2, 3]", "'x' [?, 2] must hold one item's numbers"),
     (models.linear(), 'sample.x = [1, "2"]', "must be all numbers or all texts"),
     (models.share_of_list(), "", "State listwise = true"),
+    (models.above_the_mean(["b", "n", 2], [1], ["b", "n"], [0, -1]), "", "depends on the other items"),
+    (models.linear(), 'inputs.x = ["a", "b", "c"]', "takes 2 values, which is too few for a, b, c"),
+    (models.model([models.node("Transpose", ["x"], ["y"])], [("x", T.INT64, ["n", 2])],
+                  [("y", T.INT64, [2, "n"])]), "", "is [2, 8] for 8 items"),
 ], ids=lambda it: it if isinstance(it, str) else "")
 def test_a_model_that_does_not_fit_fails_at_the_start(shop, model, keys, cause):
     if model is not None:
@@ -220,10 +282,55 @@ def test_only_a_sound_file_replaces_a_model(shop):
             shop.await_log("its earlier model stays", count + 1)
         shop.describe("")
         shop.await_log("the scorers stay as they were")
-        assert seen == {5}
+        # It may be meant for the manifest that was refused.
         file.write_bytes(doubled)
+        time.sleep(1.5)
+        assert seen == {5}
+        shop.describe(FIRST)
         wait_for(lambda: 10 in seen)
     assert seen == {5, 10}
+
+
+def test_a_file_with_other_inputs_serves_only_the_requests_that_fit_it(shop):
+    serve(shop, models.linear())
+    for loads, width in enumerate([3, 4], 2):
+        models.save(models.linear(weights=np.ones((width, 1)), width=width), shop.models / "first.onnx")
+        shop.await_log(LOADED, loads)
+        assert shop.scores(IDS, x=X) == LINEAR
+    assert shop.rank(IDS, x=X).warning.endswith("so its earlier model serves")
+    assert shop.scores([7], x=[1, 2, 3, 4]) == {7: 10}
+
+
+def test_under_load_and_reloads_each_answer_is_one_versions_for_that_request_alone(shop):
+    versions = [models.generated(seed, 1000) for seed in range(4)]
+    random = np.random.default_rng(1)
+    lists = [random.permutation(1000)[:length].tolist() for length in random.integers(2, 600, 16)]
+    host = serve(shop, versions[-1], 'inputs.item = "$id"')
+
+    def ask(ids):
+        return list(shop.scores(ids).items())
+
+    def ask_all_at_once():
+        host.send_signal(signal.SIGSTOP)
+        answers = pool.map(ask, lists)
+        time.sleep(0.02)
+        host.send_signal(signal.SIGCONT)
+        return list(answers)
+
+    def replace(version):
+        """Gives a test of whether it serves."""
+        loads = shop.host_log(0).count(LOADED)
+        models.save(version, shop.models / "first.onnx")
+        return lambda: shop.host_log(0).count(LOADED) > loads
+
+    alone = [ask(ids) for ids in lists]
+    with ThreadPoolExecutor(8) as pool:
+        for version in versions:
+            serves, rounds = replace(version), []
+            wait_for(lambda: rounds.append(ask_all_at_once()) or serves())
+            before, alone = alone, [ask(ids) for ids in lists]
+            assert before != alone
+            assert all(got in own for answers in rounds for got, *own in zip(answers, before, alone))
 
 
 def test_external_data_can_be_overwritten_under_a_model_that_serves(shop):

@@ -12,10 +12,11 @@ namespace tariff::models {
 namespace {
 
 constexpr const char* kId = "$id";
+constexpr const char* kUserId = "$user_id";
 
 // Fills in what a built-in name of the context stands for.
 bool ReadBuiltIn(const std::string& name, const v1::RankRequest& request, v1::Values& values) {
-  if (name == "$user_id") {
+  if (name == kUserId) {
     values.add_ints(static_cast<int64_t>(request.user_id()));
   } else if (name == "$surface") {
     values.add_strings(request.surface());
@@ -31,19 +32,26 @@ bool ReadBuiltIn(const std::string& name, const v1::RankRequest& request, v1::Va
 }
 
 template <class Visitor>
-auto VisitNumbers(const v1::Values& values, const Visitor& visit) {
-  if (!values.ints().empty()) return visit(values.ints());
-  if (!values.doubles().empty()) return visit(values.doubles());
-  return visit(values.floats());
+auto VisitNumbers(const Column& column, const Visitor& visit) {
+  const v1::Values& values = *column.values;
+  const auto all = [](const auto& list) { return std::span(list.data(), list.size()); };
+  if (column.ids)
+    return visit(std::span(reinterpret_cast<const uint64_t*>(values.ints().data()), values.ints_size()));
+  if (!values.ints().empty()) return visit(all(values.ints()));
+  if (!values.doubles().empty()) return visit(all(values.doubles()));
+  return visit(all(values.floats()));
 }
 
 template <class To, class From>
-bool Fits(From value) {
-  if constexpr (!std::is_integral_v<To>) {
+bool Fits(From value, bool exactly) {
+  if constexpr (std::is_same_v<To, From>) {
     return true;
+  } else if constexpr (!std::is_integral_v<To>) {
+    const auto converted = static_cast<double>(static_cast<To>(value));
+    return exactly ? Exact{converted} == static_cast<Exact>(value)
+                   : std::isinf(converted) == std::isinf(value);
   } else if constexpr (std::is_integral_v<From>) {
-    // Ids use all 64 bits, whatever their sign.
-    return sizeof(To) == sizeof(From) || std::in_range<To>(value);
+    return std::in_range<To>(value);
   } else {
     return std::trunc(value) == value && value >= static_cast<double>(std::numeric_limits<To>::min()) &&
            value < std::ldexp(1.0, std::numeric_limits<To>::digits);
@@ -78,11 +86,11 @@ absl::StatusOr<Column> FindColumn(const std::string& name, const v1::RankRequest
     v1::Values& values =
         (*(name == kId ? candidates.mutable_features() : candidates.mutable_context()))[name];
     values.Clear();
-    if (ReadBuiltIn(name, request, values)) return Column{&values, CountOf(values), true};
+    if (ReadBuiltIn(name, request, values)) return Column{&values, CountOf(values), true, name == kUserId};
     values.mutable_ints()->Add(candidates.ids().begin(), candidates.ids().end());
   }
   if (const auto own = candidates.features().find(name); own != candidates.features().end())
-    return Column{&own->second, CountOf(own->second) / candidates.ids_size(), false};
+    return Column{&own->second, CountOf(own->second) / candidates.ids_size(), false, name == kId};
   if (const auto shared = candidates.context().find(name); shared != candidates.context().end())
     return Column{&shared->second, CountOf(shared->second), true};
   return absl::InvalidArgumentError(absl::StrCat("the request lacks the feature '", name, "'"));
@@ -92,14 +100,15 @@ std::string WhyNotConvertible(const Column& column, Element type) {
   const bool is_text = !column.values->strings().empty();
   if (column.width > 0 && is_text == IsNumber(type))
     return is_text ? "has strings, and the model takes numbers" : "has numbers, and the model takes strings";
-  if (is_text || IsReal(type)) return "";
+  if (is_text) return "";
   return VisitNumber(type, [&]<class To>(To /*type*/) {
-    return VisitNumbers(*column.values, [&](const auto& list) {
-      const auto misfit = std::ranges::find_if(
-          list, [&](auto value) { return !Fits<To>(value) || (type == Element::kBool && value > 1); });
-      return misfit == list.end()
-                 ? ""
-                 : absl::StrCat("holds ", *misfit, ", which the model's whole numbers cannot");
+    return VisitNumbers(column, [&](const auto& list) {
+      const auto misfit = std::ranges::find_if(list, [&](auto value) {
+        return !Fits<To>(value, column.ids) || (type == Element::kBool && value > 1);
+      });
+      return misfit == list.end() ? ""
+                                  : absl::StrCat("holds ", *misfit, ", which the model's ",
+                                                 IsReal(type) ? "real" : "whole", " numbers cannot");
     });
   });
 }
@@ -111,8 +120,7 @@ void CopyColumn(const Column& column, std::span<const int> positions, size_t off
                     tensor.strings.data() + offset);
   VisitNumber(tensor.type, [&]<class To>(To /*type*/) {
     To* out = reinterpret_cast<To*>(tensor.numbers.data()) + offset;
-    VisitNumbers(*column.values,
-                 [&](const auto& list) { CopyRows(column, list.data(), positions, stride, out); });
+    VisitNumbers(column, [&](const auto& list) { CopyRows(column, list.data(), positions, stride, out); });
   });
 }
 

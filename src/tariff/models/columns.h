@@ -16,6 +16,8 @@ struct Column {
   int width = 0;
   // It is of the context, so each item gets the same values.
   bool shared = false;
+  // Its `ints` hold the bits of unsigned numbers, which must not round.
+  bool ids = false;
 };
 
 // Whether the name starts with `$`, but is none of those that stand for a part of the request.
@@ -26,8 +28,8 @@ bool IsUnknownBuiltIn(const std::string& name);
 absl::StatusOr<Column> FindColumn(const std::string& name, const v1::RankRequest& request,
                                   v1::Candidates& candidates);
 
-// Why the values cannot become this type, or nothing if they can. Real numbers may round; whole ones must be
-// exact.
+// Why the values cannot become this type, or nothing if they can. Ids, and whatever goes into a whole
+// number, must be exact. The rest may round, but not overflow.
 std::string WhyNotConvertible(const Column& column, Element type);
 
 // Writes the column's values for the candidates at `positions` into `tensor`. Those of the first start at

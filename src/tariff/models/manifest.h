@@ -36,9 +36,9 @@ struct ScorerSpec {
   std::map<std::string, Sample> samples;
   std::string output;
   std::optional<int> column;
-  // If it is not stated, the model must prove to score each item by itself.
+  // Only `false` lets requests share a run, since no test can show that items are independent.
   std::optional<bool> listwise;
-  int batch_items = kMostBatchItems;
+  std::optional<int> batch_items;
 
   bool operator==(const ScorerSpec&) const = default;
 };

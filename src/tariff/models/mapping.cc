@@ -8,6 +8,8 @@
 namespace tariff::models {
 namespace {
 
+constexpr size_t kMostContextBytes = 128 << 20;
+
 template <class... Parts>
 absl::Status Invalid(const Parts&... parts) {
   return absl::InvalidArgumentError(absl::StrCat(parts...));
@@ -21,9 +23,44 @@ std::string Describe(const std::vector<Port>& ports) {
 
 int64_t DimensionOf(const Port& port, size_t axis) { return axis < port.shape.size() ? port.shape[axis] : 0; }
 
+// Whether each item's numbers lie together, which they do not in [classes, items].
+bool HasRowsFor(int items, Shape shape) {
+  std::erase(shape, 1);
+  return items == 1 || shape.size() < 2 || shape.front() == items;
+}
+
+// Nothing if its shape leaves too much open.
+std::optional<Input> ReadAs(Input input, size_t axis, bool per_item) {
+  input.per_item = per_item;
+  input.first_dimension = std::min(per_item ? axis + 1 : axis, input.port.shape.size());
+  for (const int64_t size : std::span(input.port.shape).subspan(input.first_dimension)) {
+    if (size == 0 || (size < 0 && std::exchange(input.any_width, true))) return std::nullopt;
+    input.width *= std::max<int64_t>(size, 1);
+  }
+  return input;
+}
+
+size_t ContextBytes(std::span<const Rows> rows) {
+  size_t bytes = 0;
+  for (const Rows& part : rows) {
+    for (size_t index = 0; index < part.feed->inputs.size(); ++index) {
+      const Input& input = *part.feed->inputs[index];
+      const Element type = input.port.type;
+      for (const Column& column : part.feed->columns[index]) {
+        if (!column.shared || !input.per_item) continue;
+        size_t each = column.width * (IsNumber(type) ? SizeOf(type) : sizeof(std::string));
+        for (const std::string& text : column.values->strings()) each += text.size();
+        bytes += each * part.positions.size();
+      }
+    }
+  }
+  return bytes;
+}
+
 }  // namespace
 
-absl::StatusOr<Mapping> Mapping::Make(const ScorerSpec& spec, std::unique_ptr<Model> model) {
+absl::StatusOr<Mapping> Mapping::Make(const ScorerSpec& spec, std::shared_ptr<Model> model,
+                                      const Layout& layout) {
   Mapping mapping(spec, std::move(model));
   const std::vector<Port>& inputs = mapping.model_->signature().inputs;
   if (inputs.empty()) return Invalid("the model declares no inputs");
@@ -36,9 +73,11 @@ absl::StatusOr<Mapping> Mapping::Make(const ScorerSpec& spec, std::unique_ptr<Mo
       return Invalid("the model has no input '", name, "', only ", Describe(inputs));
   }
   if (absl::Status picked = mapping.PickOutput(); !picked.ok()) return picked;
-  mapping.FindItemAxis();
+  mapping.axis_ = layout.axis.value_or(0);
+  if (!layout.axis) mapping.FindItemAxis();
   for (const Port& port : inputs) {
-    if (absl::Status added = mapping.AddInput(port); !added.ok()) return added;
+    if (absl::Status added = mapping.AddInput(port, layout.own_lengths.contains(port.name)); !added.ok())
+      return added;
   }
   if (std::ranges::none_of(mapping.inputs_, &Input::per_item))
     return Invalid("no input has a dimension for the items: ", Describe(inputs));
@@ -64,16 +103,20 @@ absl::Status Mapping::PickOutput() {
 void Mapping::FindItemAxis() {
   Shape scores = output_.shape;
   if (scores.size() > 1 && (spec_.column || scores.back() == 1 || scores.back() == 2)) scores.pop_back();
-  axis_ = scores.size() == 2 && (listwise() || (scores[0] == 1 && scores[1] < 0)) ? 1 : 0;
+  const std::vector<Port>& inputs = model_->signature().inputs;
+  // One user of [1, 8] times items of [?, 8] gives a row too.
+  const bool open_rows =
+      std::ranges::any_of(inputs, [](const Port& port) { return DimensionOf(port, 0) < 0; });
+  axis_ = scores.size() == 2 && (scores[0] == 1 && scores[1] < 0 ? !open_rows : listwise()) ? 1 : 0;
   int64_t longest = 0;
-  for (const Port& port : model_->signature().inputs) {
+  for (const Port& port : inputs) {
     if (DimensionOf(port, axis_) < 0) return;
     longest = std::max(longest, DimensionOf(port, axis_));
   }
   fixed_items_ = static_cast<int>(axis_ == 1 && scores[1] > 0 ? scores[1] : longest);
 }
 
-absl::Status Mapping::AddInput(const Port& port) {
+absl::Status Mapping::AddInput(const Port& port, bool own_length) {
   if (port.type == Element::kOther)
     return Invalid("the input '", port.name, "' is no tensor of plain numbers or strings");
   const auto stated = spec_.inputs.find(port.name);
@@ -82,12 +125,18 @@ absl::Status Mapping::AddInput(const Port& port) {
       unknown != input.features.end())
     return Invalid(*unknown, " is none of $id, $user_id, $surface, $features and $mask");
   const int64_t length = DimensionOf(port, axis_);
-  input.per_item = fixed_items_ > 0 ? length == fixed_items_ : length < 0;
-  input.first_dimension = std::min(input.per_item ? axis_ + 1 : axis_, port.shape.size());
-  for (const int64_t size : std::span(port.shape).subspan(input.first_dimension)) {
-    if (size == 0 || (size < 0 && std::exchange(input.any_width, true)))
-      return Invalid("the input ", Describe(port), " may leave only one dimension open beside the items'");
-    input.width *= std::max<int64_t>(size, 1);
+  const std::optional<Input> read =
+      ReadAs(input, axis_, fixed_items_ > 0 ? length == fixed_items_ : length < 0);
+  if (!read)
+    return Invalid("the input ", Describe(port), " may leave only one dimension open beside the items'");
+  const std::optional<Input> once = ReadAs(input, axis_, false);
+  as_context_.push_back(once && (own_length || fixed_items_ > 0) && model_->signature().inputs.size() > 1
+                            ? std::make_unique<Input>(*once)
+                            : nullptr);
+  input = *read;
+  if (!input.any_width && std::ssize(input.features) > input.width) {
+    return Invalid("the input ", Describe(port), " takes ", input.width, " values, which is too few for ",
+                   absl::StrJoin(input.features, ", "));
   }
   if (const auto sample = spec_.samples.find(port.name); sample != spec_.samples.end()) {
     const Sample& values = sample->second;
@@ -116,7 +165,13 @@ absl::StatusOr<Feed> Mapping::FindFeed(const v1::RankRequest& request, v1::Candi
       columns.push_back(*column);
       width += column->width;
     }
-    if (!input.Takes(width)) {
+    const Input* once = as_context_[feed.inputs.size()].get();
+    const bool is_context =
+        std::ranges::all_of(columns, &Column::shared) && std::ranges::count(input.features, "$mask") == 0;
+    const bool repeated =
+        once == nullptr || !is_context || !once->Takes(width) || (fixed_items_ > 0 && input.Takes(width));
+    feed.inputs.push_back(repeated ? &input : once);
+    if (repeated && !input.Takes(width)) {
       return Invalid("the input ", Describe(input.port), " takes ", input.any_width ? "a multiple of " : "",
                      input.width, input.per_item ? " values an item" : " values", ", and gets ", width,
                      " from ", absl::StrJoin(input.features, ", "));
@@ -126,35 +181,36 @@ absl::StatusOr<Feed> Mapping::FindFeed(const v1::RankRequest& request, v1::Candi
 }
 
 bool Mapping::Joins(const Feed& first, const Feed& second) const {
-  return !listwise() && axis_ == 0 && std::ranges::all_of(inputs_, &Input::per_item) &&
-         first.widths == second.widths;
+  return !whole() && axis_ == 0 && std::ranges::all_of(first.inputs, &Input::per_item) &&
+         first.inputs == second.inputs && first.widths == second.widths;
 }
 
-absl::Status Mapping::Score(std::span<const Rows> rows) const {
+absl::Status Mapping::Score(std::span<const Rows> rows, Time due) const {
   if (listwise()) {
     const auto items = static_cast<int>(rows.front().positions.size());
-    if (fixed_items_ == 0 || items <= fixed_items_) return Run(rows, items);
+    if (fixed_items_ == 0 || items <= fixed_items_) return Run(rows, items, due);
     return absl::FailedPreconditionError(
         absl::StrCat("a stage has ", items, " items, and the model's list holds ", fixed_items_));
   }
+  const int most = run_items().value_or(INT32_MAX);
   std::vector<Rows> run;
   int items = 0;
   for (Rows rest : rows) {
     while (!rest.positions.empty()) {
-      const size_t taken = std::min<size_t>(rest.positions.size(), run_items() - items);
+      const size_t taken = std::min<size_t>(rest.positions.size(), most - items);
       run.push_back({rest.feed, rest.positions.first(taken), rest.scores});
       rest = {rest.feed, rest.positions.subspan(taken), rest.scores + taken};
       items += static_cast<int>(taken);
-      if (items < run_items()) continue;
-      if (absl::Status ran = Run(run, std::exchange(items, 0)); !ran.ok()) return ran;
+      if (items < most) continue;
+      if (absl::Status ran = Run(run, std::exchange(items, 0), due); !ran.ok()) return ran;
       run.clear();
     }
   }
-  return run.empty() ? absl::OkStatus() : Run(run, items);
+  return run.empty() ? absl::OkStatus() : Run(run, items, due);
 }
 
 Tensor Mapping::Fill(size_t index, std::span<const Rows> rows, int items) const {
-  const Input& input = inputs_[index];
+  const Input& input = *rows.front().feed->inputs[index];
   const size_t width = rows.front().feed->widths[index];
   Tensor tensor{input.port.type, input.port.shape};
   for (size_t at = 0; at < tensor.shape.size(); ++at) {
@@ -180,18 +236,23 @@ Tensor Mapping::Fill(size_t index, std::span<const Rows> rows, int items) const 
   return tensor;
 }
 
-absl::Status Mapping::Run(std::span<const Rows> rows, int items) const {
+absl::Status Mapping::Run(std::span<const Rows> rows, int items, Time due) const {
+  if (const size_t bytes = ContextBytes(rows); bytes > kMostContextBytes) {
+    return Invalid("the context would take ", bytes,
+                   " bytes when it is repeated for each item, and the limit is ", kMostContextBytes);
+  }
   items = std::max(items, fixed_items_);
   std::vector<Tensor> tensors;
   for (size_t input = 0; input < inputs_.size(); ++input) tensors.push_back(Fill(input, rows, items));
-  const absl::StatusOr<Tensor> output = model_->Run(std::move(tensors), output_.name);
+  const absl::StatusOr<Tensor> output = model_->Run(std::move(tensors), output_.name, due);
   if (!output.ok()) return output.status();
 
   const size_t size = IsNumber(output->type) ? output->numbers.size() / SizeOf(output->type) : 0;
   const size_t width = size / items;
   // Of two classes, the second is the one that is wanted.
   const size_t column = spec_.column.value_or(width == 2 ? 1 : 0);
-  if (width * items != size || column >= width || (width > 2 && !spec_.column)) {
+  if (width * items != size || column >= width || (width > 2 && !spec_.column) ||
+      !HasRowsFor(items, output->shape)) {
     return absl::FailedPreconditionError(absl::StrCat(
         "the output '", output_.name, "' is ", FormatShape(output->shape), " for ", items,
         " items, and needs ",
@@ -201,7 +262,7 @@ absl::Status Mapping::Run(std::span<const Rows> rows, int items) const {
     const Number* next = reinterpret_cast<const Number*>(output->numbers.data());
     for (const Rows& part : rows) {
       for (size_t row = 0; row < part.positions.size(); ++row, next += width)
-        part.scores[row] = static_cast<float>(next[column]);
+        part.scores[row] = static_cast<Exact>(next[column]);
     }
   });
   return absl::OkStatus();

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <set>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "tariff/models/columns.h"
@@ -10,8 +13,23 @@
 
 namespace tariff::models {
 
+// One way to fill an input of a model.
+struct Input {
+  Port port;
+  std::vector<std::string> features;
+  bool per_item = true;
+  // The dimensions from this one on hold one item, or the context.
+  size_t first_dimension = 0;
+  // Their product, without the one of any size, if there is one.
+  int64_t width = 1;
+  bool any_width = false;
+
+  bool Takes(int64_t values) const { return any_width ? values % width == 0 : values == width; }
+};
+
 // One request's features for each input of a model, checked against it.
 struct Feed {
+  std::vector<const Input*> inputs;
   std::vector<std::vector<Column>> columns;
   // By input: the sum of its columns' widths.
   std::vector<int> widths;
@@ -21,7 +39,7 @@ struct Feed {
 struct Rows {
   const Feed* feed = nullptr;
   std::span<const int> positions;
-  float* scores = nullptr;
+  Exact* scores = nullptr;
 };
 
 // How candidates become a model's tensors, and its output their scores.
@@ -31,49 +49,53 @@ struct Rows {
 // runs are padded with zeros.
 class Mapping {
  public:
-  struct Input {
-    Port port;
-    std::vector<std::string> features;
-    bool per_item = true;
-    // The dimensions from this one on hold one item, or the context.
-    size_t first_dimension = 0;
-    // Their product, without the one of any size, if there is one.
-    int64_t width = 1;
-    bool any_width = false;
-
-    bool Takes(int64_t values) const {
-      return any_width ? values > 0 && values % width == 0 : values == width;
-    }
+  // What a model's shapes leave open, and only runs can show.
+  struct Layout {
+    // Without it, the shapes decide.
+    std::optional<size_t> axis;
+    // The inputs whose length on that axis need not be the items', such as a user's history.
+    std::set<std::string> own_lengths{};
   };
 
   // Fails, with the cause, if the model does not fit the spec.
-  static absl::StatusOr<Mapping> Make(const ScorerSpec& spec, std::unique_ptr<Model> model);
+  static absl::StatusOr<Mapping> Make(const ScorerSpec& spec, std::shared_ptr<Model> model,
+                                      const Layout& layout);
 
   const ScorerSpec& spec() const { return spec_; }
-  bool listwise() const { return spec_.listwise.value_or(false); }
+  Model& model() const { return *model_; }
+  // Whether each stage is scored at once and by itself, so that no score depends on the host's other work.
+  bool whole() const { return spec_.listwise.value_or(true); }
+  size_t axis() const { return axis_; }
   const std::vector<Input>& inputs() const { return inputs_; }
-  // The most items in one run of the model.
-  int run_items() const { return fixed_items_ > 0 ? fixed_items_ : spec_.batch_items; }
+  // The input as a list from the context, if it has a length of its own. Otherwise null.
+  const Input* AsOwnList(size_t index) const {
+    return fixed_items_ == 0 ? as_context_[index].get() : nullptr;
+  }
+  // The most items in one run, if the model or its spec has a limit.
+  std::optional<int> run_items() const { return fixed_items_ > 0 ? fixed_items_ : spec_.batch_items; }
 
   // As FindColumn, for all inputs.
   absl::StatusOr<Feed> FindFeed(const v1::RankRequest& request, v1::Candidates& candidates) const;
   // Whether the two may share a run.
   bool Joins(const Feed& first, const Feed& second) const;
   // Scores rows whose feeds all join, in as few runs as it can. For any thread.
-  absl::Status Score(std::span<const Rows> rows) const;
+  absl::Status Score(std::span<const Rows> rows, Time due) const;
 
  private:
-  Mapping(ScorerSpec spec, std::unique_ptr<Model> model) : spec_(std::move(spec)), model_(std::move(model)) {}
+  Mapping(ScorerSpec spec, std::shared_ptr<Model> model) : spec_(std::move(spec)), model_(std::move(model)) {}
 
+  bool listwise() const { return spec_.listwise.value_or(false); }
   absl::Status PickOutput();
   void FindItemAxis();
-  absl::Status AddInput(const Port& port);
+  absl::Status AddInput(const Port& port, bool own_length);
   Tensor Fill(size_t index, std::span<const Rows> rows, int items) const;
-  absl::Status Run(std::span<const Rows> rows, int items) const;
+  absl::Status Run(std::span<const Rows> rows, int items, Time due) const;
 
   ScorerSpec spec_;
-  std::unique_ptr<Model> model_;
+  std::shared_ptr<Model> model_;
   std::vector<Input> inputs_;
+  // By input: the other way to fill one that looks like the items' and need not be, or else null.
+  std::vector<std::unique_ptr<const Input>> as_context_;
   Port output_;
   size_t axis_ = 0;
   // 0 if the model takes any number.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "tariff/economy/units.h"
 #include "tariff/models/tensor.h"
 
 namespace tariff::models {
@@ -14,11 +15,15 @@ struct Port {
   std::string name;
   Element type = Element::kOther;
   Shape shape;
+
+  bool operator==(const Port&) const = default;
 };
 
 struct Signature {
   std::vector<Port> inputs;
   std::vector<Port> outputs;
+
+  bool operator==(const Signature&) const = default;
 };
 
 // One version of a model, wherever it runs.
@@ -28,8 +33,16 @@ class Model {
 
   virtual const Signature& signature() const = 0;
   // Takes a tensor for each input, in order, and gives the numbers of one output. Lanes call it, perhaps
-  // several at once. InvalidArgument means that the model rejects these values.
-  virtual absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& output) const = 0;
+  // several at once. The result is of no use after `due`. Unavailable means that this version did not run.
+  virtual absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& output, Time due) = 0;
+
+  // The rest is for a model that another process holds, and is asked by the thread that asks its source.
+  // Whether a run since the last call gives reason to look at the source at once.
+  virtual bool TakeAlarm() { return false; }
+  // Whether a run has shown that the source must be loaded anew, whatever its stamp.
+  virtual bool Outdated() { return false; }
+  // Whether this version can still run, though its source offers another or none. It may block.
+  virtual bool Remains() { return true; }
 };
 
 // Where the versions of one model come from. Its calls may block, and come one at a time.
@@ -37,8 +50,7 @@ class ModelSource {
  public:
   virtual ~ModelSource() = default;
 
-  // Changes whenever the model does. An error means that no version can run for now; it is Unavailable if
-  // that may pass by itself.
+  // Changes whenever the model does. An error means that it offers none for now.
   virtual absl::StatusOr<std::string> Stamp() = 0;
   // What it returns depends on no file.
   virtual absl::StatusOr<std::unique_ptr<Model>> Load() = 0;

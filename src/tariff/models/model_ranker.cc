@@ -6,9 +6,11 @@
 #include <numeric>
 #include <stdexcept>
 
+#include "absl/cleanup/cleanup.h"
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/host/most_items.h"
+#include "tariff/models/blame.h"
 #include "tariff/net/loop.h"
 
 namespace tariff::models {
@@ -40,10 +42,15 @@ class ModelRanking final : public Ranking {
       auto found = stock.scorers.find(absl::StrCat(catalog_.product(), "/", name));
       if (found == stock.scorers.end() && top_level) found = stock.scorers.find(name);
       if (found == stock.scorers.end() || (catalog_.Using(index) & catalog_.enabled()) == 0) continue;
-      Bound& scorer = scorers_[index] = {found->second, found->second->FindFeed(request, candidates_)};
+      Bound& scorer = scorers_[index] = BindTo(found->second.served, request);
       if (scorer.feed.ok()) continue;
       warning_ = absl::StrCat("for the scorer ", name, ", ", scorer.feed.status().message());
-      if (Has(catalog_.Using(index), kBaseline)) return absl::InvalidArgumentError(warning_);
+      if (found->second.earlier) scorer = BindTo(found->second.earlier, request);
+      if (scorer.feed.ok()) {
+        warning_ += ", so its earlier model serves";
+      } else if (Has(catalog_.Using(index), kBaseline)) {
+        return absl::InvalidArgumentError(warning_);
+      }
     }
     return absl::OkStatus();
   }
@@ -58,7 +65,7 @@ class ModelRanking final : public Ranking {
   std::optional<int> Length() const noexcept override { return candidates_.ids_size(); }
 
   bool Listwise(int scorer) const noexcept override {
-    return scorers_[scorer].mapping && scorers_[scorer].mapping->listwise();
+    return scorers_[scorer].model && scorers_[scorer].model->mapping.whole();
   }
 
   void Open(const Depth& depth, int stage) override {
@@ -79,6 +86,7 @@ class ModelRanking final : public Ranking {
 
   std::vector<uint64_t> Kept(const Depth& depth, int stage) override {
     const StageState& before = stages_[stage - 1];
+    NoteNans(depth, stage);
     std::vector<uint64_t> kept;
     for (const int slot : Best(before, depth.stages[stage - 1].items, MostItems(catalog_, depth, stage)))
       kept.push_back(candidates_.ids(before.positions[slot]));
@@ -89,7 +97,7 @@ class ModelRanking final : public Ranking {
     absl::flat_hash_map<uint64_t, int> slots(kept.size());
     for (int slot = 0; slot < std::ssize(kept); ++slot) slots[kept[slot]] = slot;
     StageState opened{depth.stages[stage].scorer, std::vector<int>(kept.size(), -1),
-                      std::vector<float>(kept.size())};
+                      std::vector<Exact>(kept.size())};
     for (int position = 0; position < candidates_.ids_size(); ++position) {
       if (const auto slot = slots.find(candidates_.ids(position)); slot != slots.end())
         opened.positions[slot->second] = position;
@@ -106,33 +114,31 @@ class ModelRanking final : public Ranking {
   }
 
   Ranked Conclude(const Depth& depth) override {
-    Ranked ranked{.warning = Warning()};
+    Ranked ranked;
     const StageState& last = stages_[depth.stages.size() - 1];
     for (const int slot : Best(last, depth.stages.back().items, answer_items_)) {
       ranked.items.push_back(candidates_.ids(last.positions[slot]));
-      ranked.scores.push_back(last.scores[slot]);
+      ranked.scores.push_back(static_cast<float>(last.scores[slot]));
     }
     if (ranked.items.empty()) return ranked;
     ranked.score =
         std::reduce(ranked.scores.begin(), ranked.scores.end()) / static_cast<float>(ranked.items.size());
-    for (size_t stage = 0; stage < depth.stages.size(); ++stage) {
-      const auto scores = Front(stages_[stage], depth.stages[stage].items);
-      if (const auto lost = std::ranges::count_if(scores, [](float score) { return std::isnan(score); })) {
-        ranked.warning = absl::StrCat(NameOf(stages_[stage]), " scored ", lost, " of ", scores.size(),
-                                      " items as NaN, so they are left out");
-      }
-    }
+    NoteNans(depth, depth.stages.size());
     return ranked;
+  }
+
+  std::string Warning() override {
+    const std::lock_guard lock(mutex_);
+    return absl::StrCat(left_out_, left_out_.empty() || warning_.empty() ? "" : "; ", warning_);
   }
 
   // For lanes. Otherwise a caller could not tell why it got the depth before.
   void NoteRejection(int stage, const absl::Status& why) {
-    const std::lock_guard lock(mutex_);
-    warning_ = absl::StrCat(NameOf(stages_[stage]), " rejects the request: ", why.message());
+    Warn(absl::StrCat(NameOf(stages_[stage]), " rejects the request: ", why.message()));
   }
 
   // Null if the scorer went away before the request came.
-  const Mapping* MappingOf(int stage) const { return scorers_[stages_[stage].scorer].mapping.get(); }
+  const Checked* ModelOf(int stage) const { return scorers_[stages_[stage].scorer].model.get(); }
 
   // Those of the slice's items that the list has.
   Rows RowsOf(const Slice& slice) {
@@ -145,37 +151,57 @@ class ModelRanking final : public Ranking {
 
  private:
   struct Bound {
-    std::shared_ptr<const Mapping> mapping;
+    Shelf::VersionPtr model;
     absl::StatusOr<Feed> feed = Feed{};
   };
   // Both lists go by slot, best first.
   struct StageState {
     int scorer = 0;
     std::vector<int> positions;
-    std::vector<float> scores;
+    std::vector<Exact> scores;
   };
 
-  std::string Warning() {
+  Bound BindTo(const Shelf::VersionPtr& model, const v1::RankRequest& request) {
+    Bound bound{model, model->mapping.FindFeed(request, candidates_)};
+    if (bound.feed.ok()) model->used_at = Now();
+    return bound;
+  }
+
+  void Warn(std::string warning) {
     const std::lock_guard lock(mutex_);
-    return warning_;
+    warning_ = std::move(warning);
+  }
+
+  // In the depth's first so many stages.
+  void NoteNans(const Depth& depth, size_t stages) {
+    for (size_t stage = 0; stage < stages; ++stage) {
+      const auto scores = Front(stages_[stage], depth.stages[stage].items);
+      if (const auto lost = std::ranges::count_if(scores, [](Exact score) { return std::isnan(score); })) {
+        left_out_ = absl::StrCat(NameOf(stages_[stage]), " scored ", lost, " of ", scores.size(),
+                                 " items as NaN, so they are left out");
+      }
+    }
   }
 
   const std::string& NameOf(const StageState& stage) const { return catalog_.scorers()[stage.scorer].name; }
 
-  static std::span<const float> Front(const StageState& stage, size_t slots) {
+  static std::span<const Exact> Front(const StageState& stage, size_t slots) {
     return std::span(stage.scores).first(std::min(slots, stage.scores.size()));
   }
 
   // The best `count` of the first `slots` slots. Ties go to the earlier one.
-  std::vector<int> Best(const StageState& stage, int slots, size_t count) const {
-    const std::span<const float> scores = Front(stage, slots);
+  std::vector<int> Best(const StageState& stage, int slots, size_t count) {
+    const std::span<const Exact> scores = Front(stage, slots);
     std::vector<int> best;
     best.reserve(scores.size());
     for (int slot = 0; slot < std::ssize(scores); ++slot) {
       if (!std::isnan(scores[slot])) best.push_back(slot);
     }
-    if (best.empty() && !scores.empty())
-      throw std::runtime_error(NameOf(stage) + " scored every item as NaN");
+    if (best.empty() && !scores.empty()) {
+      const std::string fault = NameOf(stage) + " scored every item as NaN";
+      Warn(fault);
+      throw std::runtime_error(fault);
+    }
     const auto better = [&](int a, int b) {
       return scores[a] > scores[b] || (scores[a] == scores[b] && a < b);
     };
@@ -189,6 +215,7 @@ class ModelRanking final : public Ranking {
   const Catalog& catalog_;
   v1::Candidates candidates_;
   size_t answer_items_;
+  std::string left_out_;
   std::mutex mutex_;
   std::string warning_;         // under `mutex_`, once it is bound
   std::vector<Bound> scorers_;  // as in the catalog
@@ -197,16 +224,32 @@ class ModelRanking final : public Ranking {
 
 // Slices that run together.
 struct Group {
-  const Mapping* mapping = nullptr;
-  std::vector<Rows> rows;
-  Slice* first = nullptr;
+  const Checked* model = nullptr;
+  std::vector<Rows> rows{};
+  std::vector<Slice*> slices{};
 };
 
-absl::Status ScoreInTurn(const Group& group, ServerTurns& turns) {
+void Score(const Group& group) {
+  const Time due = std::ranges::max(group.slices, {}, &Slice::due)->due;
+  const absl::Status scored = group.model->mapping.Score(group.rows, due);
+  if (scored.ok()) return;
+  // Nobody can tell whose items failed the run. The host then tries each request alone.
+  if (group.rows.size() > 1) throw std::runtime_error(std::string(scored.message()));
+  Slice& slice = *group.slices.front();
+  slice.status = RetryOrBlame(*group.model, group.rows.front(), scored, slice);
+  if (absl::IsInvalidArgument(slice.status))
+    static_cast<ModelRanking&>(*slice.ranking).NoteRejection(slice.stage, slice.status);
+}
+
+void ScoreInTurn(const Group& group, ServerTurns& turns) {
+  const ScorerSpec& spec = group.model->mapping.spec();
   const Time asked = Now();
-  const auto turn = turns.Take(group.mapping->spec().server, group.mapping->spec().server_calls);
-  group.first->waited = Now() - asked;
-  return group.mapping->Score(group.rows);
+  const bool has_turn = turns.Take(spec.server, spec.server_calls);
+  group.slices.front()->waited = Now() - asked;
+  for (Slice* slice : group.slices) slice->deferred = !has_turn;
+  if (!has_turn) return;
+  const absl::Cleanup end = [&] { turns.End(spec.server); };
+  Score(group);
 }
 
 }  // namespace
@@ -214,7 +257,7 @@ absl::Status ScoreInTurn(const Group& group, ServerTurns& turns) {
 std::vector<std::string> ModelRanker::Scorers() const {
   std::vector<std::string> names;
   const auto stock = shelf_->stock();
-  for (const auto& [name, mapping] : stock->scorers) names.push_back(name);
+  for (const auto& [name, scorer] : stock->scorers) names.push_back(name);
   if (names.empty()) names.emplace_back(kNoScorer);
   return names;
 }
@@ -236,28 +279,21 @@ void ModelRanker::ScoreTogether(std::span<Slice> slices) {
   for (Slice& slice : slices) {
     auto& ranking = static_cast<ModelRanking&>(*slice.ranking);
     const Rows rows = ranking.RowsOf(slice);
-    const Mapping* mapping = ranking.MappingOf(slice.stage);
+    const Checked* model = ranking.ModelOf(slice.stage);
     if (rows.positions.empty()) continue;
-    if (mapping == nullptr) {
+    if (model == nullptr) {
       slice.status = absl::UnavailableError("the scorer has no model");
       continue;
     }
     auto group = std::ranges::find_if(groups, [&](const Group& other) {
-      return other.mapping == mapping && mapping->Joins(*other.rows.front().feed, *rows.feed);
+      return other.model == model && model->mapping.Joins(*other.rows.front().feed, *rows.feed);
     });
-    if (group == groups.end()) group = groups.insert(group, {mapping, {}, &slice});
+    if (group == groups.end()) group = groups.insert(group, Group{model});
     group->rows.push_back(rows);
+    group->slices.push_back(&slice);
   }
-  for (const Group& group : groups) {
-    const ScorerSpec& spec = group.mapping->spec();
-    const absl::Status scored =
-        spec.server.empty() ? group.mapping->Score(group.rows) : ScoreInTurn(group, turns_);
-    // Nobody can tell whose items failed the run. The host then tries each request alone.
-    if (!scored.ok() && group.rows.size() > 1) throw std::runtime_error(std::string(scored.message()));
-    group.first->status = scored;
-    if (absl::IsInvalidArgument(scored))
-      static_cast<ModelRanking&>(*group.first->ranking).NoteRejection(group.first->stage, scored);
-  }
+  for (const Group& group : groups)
+    group.model->mapping.spec().server.empty() ? Score(group) : ScoreInTurn(group, turns_);
 }
 
 }  // namespace tariff::models

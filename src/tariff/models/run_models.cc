@@ -10,15 +10,17 @@
 #include "tariff/disk/files.h"
 #include "tariff/models/model_ranker.h"
 #include "tariff/models/served_model.h"
+#include "tariff/net/loop.h"
 
 namespace tariff::models {
 namespace {
 
 namespace fs = std::filesystem;
 
-// A file must stay the same for this long before it is loaded.
-constexpr auto kLookPeriod = std::chrono::milliseconds(500);
+constexpr int kAlarmsALook = 10;
 constexpr int kLooksALog = 20;
+// After this long, a host that has some of its models starts without the others.
+constexpr Duration kWaitForAll = std::chrono::seconds(5);
 
 // Runs `program` in this process's place, with its flags. Returns only if that fails.
 absl::Status GiveWayTo(const fs::path& program, bool keep_subcommand) {
@@ -35,11 +37,13 @@ absl::Status GiveWayTo(const fs::path& program, bool keep_subcommand) {
 }
 
 absl::Status AwaitStart(Shelf& shelf) {
+  const Time began = Now();
   for (int looks = 0;; ++looks) {
     absl::Status started = shelf.Start();
     if (!absl::IsUnavailable(started)) return started;
     if (looks % kLooksALog == 0) spdlog::warn("waiting for {}", std::string(started.message()));
-    std::this_thread::sleep_for(kLookPeriod);
+    if (Now() - began >= kWaitForAll && !shelf.stock()->scorers.empty()) return absl::OkStatus();
+    std::this_thread::sleep_for(Shelf::kLookPeriod);
   }
 }
 
@@ -65,7 +69,9 @@ absl::Status RunModelHost(HostOptions options, const fs::path& folder, FileOpene
 
   absl::Notification stopping;
   std::thread follower([&] {
-    while (!stopping.WaitForNotificationWithTimeout(absl::FromChrono(kLookPeriod))) shelf->Refresh();
+    const absl::Duration step = absl::FromChrono(Shelf::kLookPeriod) / kAlarmsALook;
+    for (int64_t steps = 1; !stopping.WaitForNotificationWithTimeout(step); ++steps)
+      steps % kAlarmsALook == 0 ? shelf->Refresh() : shelf->HeedAlarms();
   });
   absl::Status ran = RunHost(options, std::make_shared<ModelRanker>(shelf, options.host.product));
   if (absl::IsAborted(ran)) options.restart();

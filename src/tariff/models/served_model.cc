@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
 #include <map>
+#include <mutex>
+#include <optional>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/net/grpc_channel.h"
@@ -24,6 +27,7 @@ constexpr std::array<const char*, static_cast<size_t>(Element::kOther)> kDatatyp
 // A first run may compile the model. The host deals with a call that is late, and would restart after 30 s.
 constexpr Duration kLongestRun = std::chrono::seconds(20);
 constexpr Duration kLongestQuestion = std::chrono::seconds(2);
+constexpr Duration kScoutPeriod = FromMillis(500);
 
 Element ElementOf(const std::string& datatype) {
   return static_cast<Element>(std::find(kDatatypes.begin(), kDatatypes.end(), datatype) - kDatatypes.begin());
@@ -74,15 +78,22 @@ std::string RawOf(Tensor&& tensor) {
   return std::move(tensor.numbers);
 }
 
-// Only one of the lists is filled. Scores are floats in the end, so all become that.
-std::string FloatsOf(const inference::Contents& contents) {
-  std::vector<float> floats;
-  const auto add = [&](const auto&... lists) {
-    (floats.insert(floats.end(), lists.begin(), lists.end()), ...);
+// Only one of the lists is filled.
+Tensor TensorOf(const inference::Contents& contents, Shape shape) {
+  Tensor tensor{Element::kFloat, std::move(shape)};
+  const auto take = [&](Element type, const auto& list) {
+    if (list.empty()) return;
+    tensor.type = type;
+    tensor.numbers.assign(reinterpret_cast<const char*>(list.data()), list.size() * SizeOf(type));
   };
-  add(contents.floats(), contents.doubles(), contents.ints(), contents.int64s(), contents.uints(),
-      contents.uint64s(), contents.bools());
-  return {reinterpret_cast<const char*>(floats.data()), floats.size() * sizeof(float)};
+  take(Element::kFloat, contents.floats());
+  take(Element::kDouble, contents.doubles());
+  take(Element::kInt32, contents.ints());
+  take(Element::kInt64, contents.int64s());
+  take(Element::kUint32, contents.uints());
+  take(Element::kUint64, contents.uint64s());
+  take(Element::kBool, contents.bools());
+  return tensor;
 }
 
 std::vector<Port> PortsOf(const google::protobuf::RepeatedPtrField<inference::Tensor>& tensors) {
@@ -93,17 +104,63 @@ std::vector<Port> PortsOf(const google::protobuf::RepeatedPtrField<inference::Te
   return ports;
 }
 
+Signature SignatureOf(const inference::Metadata& metadata) {
+  return {PortsOf(metadata.inputs()), PortsOf(metadata.outputs())};
+}
+
+// Fails unless that version is ready. An empty one is the server's choice.
+absl::StatusOr<inference::Metadata> AskMetadata(const ScorerSpec& spec, const std::string& version) {
+  inference::ModelName name;
+  name.set_name(spec.model);
+  name.set_version(version);
+  const auto readiness = Ask<inference::Readiness>(spec, "ModelReady", name, kLongestQuestion);
+  if (!readiness.ok()) return readiness.status();
+  if (!readiness->ready()) return absl::UnavailableError("the server says that the model is not ready");
+  auto metadata = Ask<inference::Metadata>(spec, "ModelMetadata", name, kLongestQuestion);
+  // They may hold maps, whose order changes.
+  if (metadata.ok()) metadata->DiscardUnknownFields();
+  return metadata;
+}
+
+// How long a call may outlast its request. It doubles while calls keep timing out, since the host learns what
+// a slow model costs only from a call that ends.
+class Patience {
+ public:
+  Duration At(Time now) {
+    const std::lock_guard lock(mutex_);
+    return now < until_ ? length_ : kLeast;
+  }
+  void OnTimeout(Time now, Duration used) {
+    const std::lock_guard lock(mutex_);
+    length_ = std::min(2 * used, kLongestRun);
+    until_ = now + kLongestRun;
+  }
+
+ private:
+  static constexpr Duration kLeast = FromMillis(500);
+
+  std::mutex mutex_;
+  Duration length_{};
+  Time until_ = kLongAgo;
+};
+
+// The version that the spec names, or else the one that answers the first run. Every later run names it, and
+// the scores of any other are dropped.
 class ServedModel final : public Model {
  public:
-  ServedModel(ScorerSpec spec, const inference::Metadata& metadata)
-      : spec_(std::move(spec)), signature_{PortsOf(metadata.inputs()), PortsOf(metadata.outputs())} {}
+  ServedModel(ScorerSpec spec, const inference::Metadata& metadata, std::shared_ptr<Patience> patience)
+      : spec_(std::move(spec)),
+        signature_(SignatureOf(metadata)),
+        listed_(metadata.versions().begin(), metadata.versions().end()),
+        patience_(std::move(patience)) {
+    if (!spec_.version.empty()) version_ = spec_.version;
+  }
 
   const Signature& signature() const override { return signature_; }
 
-  absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& output) const override {
+  absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& output, Time due) override {
     inference::InferRequest request;
     request.set_model_name(spec_.model);
-    request.set_model_version(spec_.version);
     request.add_outputs()->set_name(output);
     for (size_t index = 0; index < inputs.size(); ++index) {
       inference::Tensor& input = *request.add_inputs();
@@ -112,57 +169,117 @@ class ServedModel final : public Model {
       input.mutable_shape()->Add(inputs[index].shape.begin(), inputs[index].shape.end());
       request.add_raw_inputs(RawOf(std::move(inputs[index])));
     }
-    auto response = Ask<inference::InferResponse>(spec_, "ModelInfer", request, kLongestRun);
+    const bool scouts = due != kNever && TakeScoutsTurn();
+    auto response = Infer(request, due, scouts);
+    if (scouts && !response.ok()) response = Infer(request, due, /*scouts=*/false);
     if (!response.ok()) return response.status();
     for (int index = 0; index < response->outputs_size(); ++index) {
       const inference::Tensor& given = response->outputs(index);
       if (given.name() != output) continue;
       const Shape shape(given.shape().begin(), given.shape().end());
-      if (index >= response->raw_outputs_size())
-        return Tensor{Element::kFloat, shape, FloatsOf(given.contents())};
+      if (index >= response->raw_outputs_size()) return TensorOf(given.contents(), shape);
       return Tensor{ElementOf(given.datatype()), shape, std::move(*response->mutable_raw_outputs(index))};
     }
     return absl::FailedPreconditionError("the response lacks the output '" + output + "'");
   }
 
+  bool TakeAlarm() override { return alarm_.exchange(false); }
+  bool Outdated() override { return outdated_; }
+
+  bool Remains() override {
+    if (gone_) return false;
+    const std::string version = Version();
+    const auto metadata = AskMetadata(spec_, version);
+    // One that is slow to answer may only be busy.
+    if (absl::IsDeadlineExceeded(metadata.status())) return true;
+    if (!metadata.ok() || SignatureOf(*metadata) != signature_ ||
+        !(metadata->versions().empty() || std::ranges::count(metadata->versions(), version) > 0)) {
+      gone_ = true;
+    }
+    return !gone_;
+  }
+
  private:
+  std::string Version() {
+    const std::lock_guard lock(mutex_);
+    return version_.value_or("");
+  }
+
+  // Where the metadata lists no versions, only a run that names none shows that there is a new one.
+  bool TakeScoutsTurn() {
+    if (!spec_.version.empty() || !listed_.empty() || outdated_ || Version().empty()) return false;
+    const std::lock_guard lock(mutex_);
+    if (Now() < scout_at_) return false;
+    scout_at_ = Now() + kScoutPeriod;
+    return true;
+  }
+
+  // A response need not say which version ran. If the first does not, the highest that is listed is taken.
+  bool IsOwn(const std::string& ran) {
+    const std::lock_guard lock(mutex_);
+    const auto as_number = [](const std::string& version) { return std::pair(version.size(), version); };
+    if (!version_)
+      version_ = ran.empty() && !listed_.empty() ? std::ranges::max(listed_, {}, as_number) : ran;
+    return ran.empty() || ran == version_;
+  }
+
+  absl::StatusOr<inference::InferResponse> Infer(inference::InferRequest& request, Time due, bool scouts) {
+    if (gone_) return absl::UnavailableError("the version that was checked no longer serves");
+    request.set_model_version(scouts ? "" : Version());
+    const Time began = Now();
+    const Duration patience = patience_->At(began);
+    const Duration timeout = std::min(std::clamp(due - began, {}, kLongestRun) + patience, kLongestRun);
+    auto response = Ask<inference::InferResponse>(spec_, "ModelInfer", request, timeout);
+    if (response.ok() && IsOwn(response->model_version())) return response;
+    // The server ends a call at the same deadline, by a clock that may be a little ahead.
+    const bool timed_out = !response.ok() && Now() - began > timeout - patience / 10;
+    if (timed_out) patience_->OnTimeout(Now(), patience);
+    if (timed_out || response.ok()) {
+      // After a timeout the server may still be computing, so it gets no work until it has passed a check.
+      if (!scouts) gone_ = true;
+      outdated_ = true;
+      response =
+          absl::UnavailableError(timed_out ? "the server did not answer in time"
+                                           : "the server ran the version " + response->model_version());
+    }
+    alarm_ = true;
+    return response;
+  }
+
   const ScorerSpec spec_;
   const Signature signature_;
+  const std::vector<std::string> listed_;
+  const std::shared_ptr<Patience> patience_;
+  std::atomic<bool> alarm_ = false;
+  std::atomic<bool> outdated_ = false;
+  std::atomic<bool> gone_ = false;
+  std::mutex mutex_;
+  // These two are under `mutex_`. The version is empty if the server has none.
+  std::optional<std::string> version_;
+  Time scout_at_ = kLongAgo;
 };
 
 class ServerSource final : public ModelSource {
  public:
   explicit ServerSource(ScorerSpec spec) : spec_(std::move(spec)) {}
 
+  // Servers give all kinds of codes for a model that they have yet to load.
   absl::StatusOr<std::string> Stamp() override {
-    const absl::Status asked = AskMetadata();
-    const bool slow = absl::IsDeadlineExceeded(asked);
-    // One that is slow to answer may only be busy.
-    if (metadata_ && (asked.ok() || slow)) return metadata_->SerializeAsString();
-    metadata_.reset();
-    return slow ? absl::UnavailableError(asked.message()) : asked;
+    auto metadata = AskMetadata(spec_, spec_.version);
+    if (!metadata.ok()) return absl::UnavailableError(metadata.status().message());
+    metadata_ = *std::move(metadata);
+    return metadata_.SerializeAsString();
   }
 
   absl::StatusOr<std::unique_ptr<Model>> Load() override {
-    return std::make_unique<ServedModel>(spec_, metadata_.value_or(inference::Metadata()));
+    return std::make_unique<ServedModel>(spec_, metadata_, patience_);
   }
 
  private:
-  absl::Status AskMetadata() {
-    inference::ModelName name;
-    name.set_name(spec_.model);
-    name.set_version(spec_.version);
-    const auto readiness = Ask<inference::Readiness>(spec_, "ModelReady", name, kLongestQuestion);
-    if (!readiness.ok()) return readiness.status();
-    if (!readiness->ready()) return absl::UnavailableError("the server says that the model is not ready");
-    auto metadata = Ask<inference::Metadata>(spec_, "ModelMetadata", name, kLongestQuestion);
-    if (metadata.ok()) metadata_ = *metadata;
-    return metadata.status();
-  }
-
   const ScorerSpec spec_;
-  // As last heard. Its unknown fields hold the model's versions.
-  std::optional<inference::Metadata> metadata_;
+  const std::shared_ptr<Patience> patience_ = std::make_shared<Patience>();
+  // As last heard.
+  inference::Metadata metadata_;
 };
 
 }  // namespace

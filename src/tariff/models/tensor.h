@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,10 @@ enum class Element {
   // Whatever else a model may take or give.
   kOther,
 };
+
+// Holds any of those numbers without rounding.
+using Exact = long double;
+static_assert(std::numeric_limits<Exact>::digits >= 64);
 
 constexpr bool IsReal(Element type) { return type <= Element::kHalf; }
 constexpr bool IsNumber(Element type) { return type < Element::kString; }

@@ -2,11 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "absl/strings/str_cat.h"
-#include "tariff/economy/random.h"
-#include "tariff/mesh/candidates.h"
+#include "tariff/models/made_up.h"
 #include "tariff/net/loop.h"
 
 namespace tariff::models {
@@ -18,81 +16,36 @@ constexpr Duration kLongRun = std::chrono::milliseconds(100);
 // Of the scores' range. Dynamic quantization moves a score by about a hundredth of it.
 constexpr float kListEffect = 0.1F;
 constexpr float kRounding = 1e-3F;
+// Hardly any model has a number of classes that both this and the next number divide.
+constexpr int kTellingItems = 13;
 
-// Appends one item's values. Real numbers vary, so that items score differently. Whole numbers are 0, which
-// any table has a row for.
-void MakeUp(const ScorerSpec& spec, const Mapping::Input& input, Random& random, v1::Values& values) {
-  if (const auto sample = spec.samples.find(input.port.name); sample != spec.samples.end()) {
-    values.mutable_doubles()->Add(sample->second.numbers.begin(), sample->second.numbers.end());
-    values.mutable_strings()->Add(sample->second.strings.begin(), sample->second.strings.end());
-    return;
-  }
-  const bool mask = input.features.size() == 1 && input.features.front() == "$mask";
-  for (int64_t left = input.width; left > 0; --left) {
-    if (input.port.type == Element::kString) {
-      values.add_strings(std::to_string(0));
-    } else if (mask || !IsReal(input.port.type)) {
-      values.add_ints(mask ? 1 : 0);
-    } else {
-      values.add_floats(static_cast<float>(random.Uniform()));
-    }
-  }
-}
-
-class MadeUp {
- public:
-  MadeUp(const Mapping& mapping, int items) : positions_(items), values_(mapping.inputs().size()) {
-    std::iota(positions_.begin(), positions_.end(), 0);
-    for (size_t index = 0; index < values_.size(); ++index) {
-      const Mapping::Input& input = mapping.inputs()[index];
-      // The first item is the same however many follow.
-      Random random(index);
-      const int rows = input.per_item ? items : 1;
-      for (int row = 0; row < rows; ++row) MakeUp(mapping.spec(), input, random, values_[index]);
-      feed_.widths.push_back(CountOf(values_[index]) / rows);
-      feed_.columns.push_back({{&values_[index], feed_.widths.back(), !input.per_item}});
-    }
-  }
-
-  // Of the first so many items.
-  absl::StatusOr<std::vector<float>> Score(const Mapping& mapping, int items) const {
-    std::vector<float> scores(items);
-    const Rows rows{&feed_, std::span(positions_).first(items), scores.data()};
-    if (absl::Status scored = mapping.Score({&rows, 1}); !scored.ok()) return scored;
-    return scores;
-  }
-
- private:
-  std::vector<int> positions_;
-  std::vector<v1::Values> values_;
-  Feed feed_;
-};
-
-// Whether the first item scores differently among others than alone. Such a model must not share runs.
-bool DependsOnList(float alone, const std::vector<float>& among) {
+// Whether the first item scores differently among others than alone. It misses many listwise models, and
+// serves only to tell their owners that a list must not be split or padded.
+bool DependsOnList(Exact alone, const std::vector<Exact>& among) {
   const auto [least, most] = std::ranges::minmax(among);
   return std::abs(alone - among.front()) > kListEffect * (most - least) + kRounding * std::abs(alone);
 }
 
-}  // namespace
-
-absl::StatusOr<WarmUpReport> WarmUp(const Mapping& mapping) {
-  WarmUpReport report;
-  float alone = 0;
-  for (int items = 1;; items = std::min(items * kGrowth, mapping.run_items())) {
+absl::StatusOr<Checked> RunTrials(absl::StatusOr<Mapping> made) {
+  if (!made.ok()) return made.status();
+  Checked checked{*std::move(made)};
+  const Mapping& mapping = checked.mapping;
+  const int most = mapping.run_items().value_or(kMostBatchItems);
+  Exact alone = 0;
+  for (int items = 1;; items = std::min(items * kGrowth, most)) {
     const MadeUp made_up(mapping, items);
     // The first run of a size may compile or allocate.
-    absl::StatusOr<std::vector<float>> scores = made_up.Score(mapping, items);
+    absl::StatusOr<std::vector<Exact>> scores = made_up.Score();
     const Time began = Now();
-    if (scores.ok()) scores = made_up.Score(mapping, items);
-    const Duration took = Now() - began;
+    if (scores.ok()) scores = made_up.Score();
+    const Duration took = std::max(Now() - began, Duration(1));
     if (!scores.ok()) {
-      const bool guessed = std::ranges::any_of(mapping.inputs(), [&](const Mapping::Input& input) {
+      const bool guessed = std::ranges::any_of(mapping.inputs(), [&](const Input& input) {
         return input.any_width && !mapping.spec().samples.contains(input.port.name);
       });
       const absl::Status& failure = scores.status();
       if (guessed && items == 1 && !absl::IsFailedPrecondition(failure) && !absl::IsUnavailable(failure))
-        return report;
+        return checked;
       return absl::Status(failure.code(),
                           absl::StrCat("a trial with ", items, " made-up items failed: ", failure.message(),
                                        items > 1 ? "; if it takes fewer, state its batch_items"
@@ -104,10 +57,61 @@ absl::StatusOr<WarmUpReport> WarmUp(const Mapping& mapping) {
           "an item's score depends on the other items. State listwise = true, or listwise = false to let "
           "requests share its runs all the same");
     }
-    report.item_us = Micros(took) / items;
-    report.gave_numbers |= !std::ranges::all_of(*scores, [](float score) { return std::isnan(score); });
-    if (items == mapping.run_items() || (took > kLongRun && items > 1)) return report;
+    checked.item_us = Micros(took) / items;
+    checked.gave_numbers |= !std::ranges::all_of(*scores, [](Exact score) { return std::isnan(score); });
+    if (items == most || (took > kLongRun && items > 1)) return checked;
   }
+}
+
+bool ScoresEachItem(ScorerSpec spec, const std::shared_ptr<Model>& model, const Mapping::Layout& layout) {
+  if (layout.axis == 1) spec.batch_items.reset();
+  const absl::StatusOr<Mapping> mapping = Mapping::Make(spec, model, layout);
+  return mapping.ok() && mapping->run_items().value_or(kTellingItems) >= kTellingItems &&
+         MadeUp(*mapping, kTellingItems).Score().ok() && MadeUp(*mapping, kTellingItems - 1).Score().ok();
+}
+
+bool IsOpen(const Port& port, size_t axis) { return axis < port.shape.size() && port.shape[axis] < 0; }
+
+Exact ListEffectAlong(size_t axis, const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+  const absl::StatusOr<Mapping> mapping = Mapping::Make(spec, model, {axis});
+  if (!mapping.ok()) return 0;
+  MadeUp items(*mapping, kTellingItems);
+  const Exact effect = items.ListEffect();
+  items.VaryWholeNumbers();
+  return std::max(effect, items.ListEffect());
+}
+
+// An input of [?, ?, 8] may hold items with a history each, lists of items, or a list's items first and the
+// batch second. Of the last two, the items' axis is the one along which scores affect each other.
+size_t FindAxis(const ScorerSpec& spec, const std::shared_ptr<Model>& model, size_t likely) {
+  const auto second_open = [](const Port& port) { return IsOpen(port, 1); };
+  if (std::ranges::none_of(model->signature().inputs, second_open) || !ScoresEachItem(spec, model, {1}))
+    return likely;
+  return ListEffectAlong(0, spec, model) > 2 * ListEffectAlong(1, spec, model) + kRounding ? 0 : 1;
+}
+
+}  // namespace
+
+absl::StatusOr<Checked> WarmUp(const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+  absl::StatusOr<Mapping> by_shapes = Mapping::Make(spec, model, {});
+  const size_t likely = by_shapes.ok() ? by_shapes->axis() : 0;
+  // This comes first, so that a server's first faults are not taken for a layout's.
+  absl::StatusOr<Checked> checked = RunTrials(std::move(by_shapes));
+  if (absl::IsUnavailable(checked.status())) return checked;
+
+  const size_t axis = checked.ok() && !checked->mapping.whole() ? likely : FindAxis(spec, model, likely);
+  Mapping::Layout layout{axis};
+  const std::vector<Port>& inputs = model->signature().inputs;
+  const auto open = [&](const Port& port) { return IsOpen(port, axis); };
+  // A server may join calls along the first axis, where uneven lengths would shift other calls' rows.
+  if (std::ranges::count_if(inputs, open) > 1 && (axis == 1 || spec.server.empty())) {
+    for (const Port& port : inputs) {
+      if (open(port) && ScoresEachItem(spec, model, {axis, {port.name}}))
+        layout.own_lengths.insert(port.name);
+    }
+  }
+  if (axis == likely && layout.own_lengths.empty()) return checked;
+  return RunTrials(Mapping::Make(spec, model, layout));
 }
 
 }  // namespace tariff::models

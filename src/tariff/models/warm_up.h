@@ -1,18 +1,25 @@
 #pragma once
 
+#include <memory>
+
 #include "tariff/models/mapping.h"
 
 namespace tariff::models {
 
-struct WarmUpReport {
+// A version that may serve.
+struct Checked {
+  Mapping mapping;
   // Of the longest run. 0 if the model rejected made-up values whose width was a guess.
   double item_us = 0;
   // Some score was a number.
   bool gave_numbers = false;
+
+  bool warm() const { return item_us > 0; }
 };
 
 // Runs the model on ever more made-up items, so that no request pays for its first runs. Fails, with the
-// cause, if it does not give each item a score, or is listwise and the spec does not say.
-absl::StatusOr<WarmUpReport> WarmUp(const Mapping& mapping);
+// cause, if it does not fit the spec, does not give each item a score, or is plainly listwise and the spec
+// does not say.
+absl::StatusOr<Checked> WarmUp(const ScorerSpec& spec, const std::shared_ptr<Model>& model);
 
 }  // namespace tariff::models

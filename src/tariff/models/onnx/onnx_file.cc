@@ -2,7 +2,9 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <set>
+#include <vector>
 
 #include "absl/cleanup/cleanup.h"
 #include "absl/strings/str_cat.h"
@@ -34,6 +36,26 @@ void AddLocations(const references::Graph& graph, std::set<fs::path>& locations)
   }
 }
 
+template <class Labels>
+void AddPlaces(const Labels& labels, std::vector<size_t>& places) {
+  std::vector sorted(labels.begin(), labels.end());
+  std::ranges::sort(sorted);
+  for (const auto& label : labels) places.push_back(std::ranges::lower_bound(sorted, label) - sorted.begin());
+}
+
+// A ZipMap's only attribute is its list of classes.
+ClassPlaces ClassesOf(const references::Graph& graph) {
+  ClassPlaces classes;
+  for (const references::Node& node : graph.nodes()) {
+    if (node.op_type() != "ZipMap" || node.outputs().empty()) continue;
+    for (const references::Attribute& labels : node.attributes()) {
+      AddPlaces(labels.ints(), classes[node.outputs(0)]);
+      AddPlaces(labels.strings(), classes[node.outputs(0)]);
+    }
+  }
+  return classes;
+}
+
 class OnnxFile final : public ModelSource {
  public:
   explicit OnnxFile(fs::path file) : file_(std::move(file)) {}
@@ -47,8 +69,8 @@ class OnnxFile final : public ModelSource {
   absl::StatusOr<std::unique_ptr<Model>> Load() override {
     const absl::StatusOr<std::string> bytes = ReadFile(file_, kMostModelBytes);
     if (!bytes.ok()) return bytes.status();
-    if (absl::Status found = FindExternalData(*bytes); !found.ok()) return found;
-    return external_.empty() ? LoadOnnxBytes(*bytes) : LoadCopy(*bytes);
+    if (absl::Status read = ReadReferences(*bytes); !read.ok()) return read;
+    return external_.empty() ? LoadOnnxBytes(*bytes, classes_) : LoadCopy(*bytes);
   }
 
  private:
@@ -59,11 +81,12 @@ class OnnxFile final : public ModelSource {
                         ";");
   }
 
-  absl::Status FindExternalData(const std::string& bytes) {
+  absl::Status ReadReferences(const std::string& bytes) {
     external_.clear();
     references::Model model;
     if (!model.ParseFromString(bytes) || !model.has_graph())
       return absl::InvalidArgumentError("it is no ONNX file, or only a part of one");
+    classes_ = ClassesOf(model.graph());
     AddLocations(model.graph(), external_);
     for (const fs::path& location : external_) {
       if (location.empty() || location.is_absolute() || *location.begin() == "..")
@@ -90,12 +113,13 @@ class OnnxFile final : public ModelSource {
     }
     const fs::path copy = folder / file_.filename();
     if (absl::Status written = WriteFile(copy, bytes); !written.ok()) return written;
-    return LoadOnnxFile(copy);
+    return LoadOnnxFile(copy, classes_);
   }
 
   const fs::path file_;
   // Of the version that was last read.
   std::set<fs::path> external_;
+  ClassPlaces classes_;
 };
 
 }  // namespace

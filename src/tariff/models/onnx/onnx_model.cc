@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "tariff/models/onnx/division_trap.h"
+
 namespace tariff::models {
 namespace {
 
@@ -53,38 +55,46 @@ Ort::Value ValueOf(Tensor& tensor) {
                                     tensor.shape.data(), tensor.shape.size(), type);
   }
   Ort::Value value = Ort::Value::CreateTensor(allocator, tensor.shape.data(), tensor.shape.size(), type);
-  for (size_t index = 0; index < tensor.strings.size(); ++index)
-    value.FillStringTensorElement(tensor.strings[index].c_str(), index);
+  // The calls that take a C string would cut a text at a zero byte.
+  for (size_t index = 0; const std::string& text : tensor.strings)
+    text.copy(value.GetResizedStringTensorElementBuffer(index++, text.size()), text.size());
   return value;
 }
 
-void AppendNumbers(const Ort::Value& value, Tensor& tensor) {
+Tensor TensorOf(const Ort::Value& value) {
   const auto info = value.GetTensorTypeAndShapeInfo();
-  tensor.type = ElementOf(info.GetElementType());
-  tensor.shape = info.GetShape();
-  if (!IsNumber(tensor.type)) return;
-  tensor.numbers.append(static_cast<const char*>(value.GetTensorRawData()),
-                        info.GetElementCount() * SizeOf(tensor.type));
+  Tensor tensor{ElementOf(info.GetElementType()), info.GetShape()};
+  if (IsNumber(tensor.type)) {
+    tensor.numbers.append(static_cast<const char*>(value.GetTensorRawData()),
+                          info.GetElementCount() * SizeOf(tensor.type));
+  }
+  return tensor;
 }
 
-Tensor TensorOf(const Ort::Value& value) {
-  Tensor tensor;
-  if (value.IsTensor()) {
-    AppendNumbers(value, tensor);
-    return tensor;
-  }
+// Each map becomes a row, in the order of the model's classes.
+Tensor TensorOfMaps(const Ort::Value& maps, const std::vector<size_t>& places) {
   Ort::AllocatorWithDefaultOptions allocator;
-  const auto items = static_cast<int>(value.GetCount());
-  // A map's second part is its values, in the order of its keys.
-  for (int item = 0; item < items; ++item)
-    AppendNumbers(value.GetValue(item, allocator).GetValue(1, allocator), tensor);
-  tensor.shape.insert(tensor.shape.begin(), items);
+  const auto items = static_cast<int>(maps.GetCount());
+  Tensor tensor{Element::kFloat, {items, std::ssize(places)}};
+  for (int item = 0; item < items; ++item) {
+    // A map's second part is its values, in the order of its keys.
+    const std::string sorted = TensorOf(maps.GetValue(item, allocator).GetValue(1, allocator)).numbers;
+    if (sorted.size() != places.size() * sizeof(float)) return {};
+    for (const size_t place : places) tensor.numbers.append(sorted, place * sizeof(float), sizeof(float));
+  }
   return tensor;
+}
+
+// Null if they are unknown. Converters may pass the maps on under another name.
+const std::vector<size_t>* FindPlaces(const ClassPlaces& classes, const std::string& output) {
+  if (const auto own = classes.find(output); own != classes.end()) return &own->second;
+  const auto like_first = [&](const auto& other) { return other.second == classes.begin()->second; };
+  return !classes.empty() && std::ranges::all_of(classes, like_first) ? &classes.begin()->second : nullptr;
 }
 
 class OnnxModel final : public Model {
  public:
-  explicit OnnxModel(Ort::Session session) : session_(std::move(session)) {
+  OnnxModel(Ort::Session session, const ClassPlaces& classes) : session_(std::move(session)) {
     Ort::AllocatorWithDefaultOptions allocator;
     for (size_t index = 0; index < session_.GetInputCount(); ++index) {
       signature_.inputs.push_back(
@@ -95,21 +105,26 @@ class OnnxModel final : public Model {
       const Ort::TypeInfo type = session_.GetOutputTypeInfo(index);
       Port& output =
           signature_.outputs.emplace_back(PortOf(session_.GetOutputNameAllocated(index, allocator), type));
-      if (IsListOfMaps(type)) output = {output.name, Element::kFloat, {-1, -1}};
+      if (const auto* places = IsListOfMaps(type) ? FindPlaces(classes, output.name) : nullptr) {
+        maps_[output.name] = *places;
+        output = {output.name, Element::kFloat, {-1, std::ssize(*places)}};
+      }
     }
   }
 
   const Signature& signature() const override { return signature_; }
 
-  absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& output) const override try {
+  absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& output, Time /*due*/) override
+      try {
     std::vector<Ort::Value> values;
     values.reserve(inputs.size());
     for (Tensor& input : inputs) values.push_back(ValueOf(input));
     const char* output_name = output.c_str();
     Ort::Value result(nullptr);
+    const DivisionTrap trap;
     session_.Run(Ort::RunOptions(nullptr), input_names_.data(), values.data(), values.size(), &output_name,
                  &result, 1);
-    return TensorOf(result);
+    return result.IsTensor() ? TensorOf(result) : TensorOfMaps(result, maps_.at(output));
   } catch (const Ort::Exception& error) {
     const bool rejected = error.GetOrtErrorCode() == ORT_INVALID_ARGUMENT;
     return rejected ? absl::InvalidArgumentError(error.what()) : absl::InternalError(error.what());
@@ -117,31 +132,35 @@ class OnnxModel final : public Model {
 
  private:
   // Several threads may run it at once.
-  mutable Ort::Session session_;
+  Ort::Session session_;
   Signature signature_;
+  ClassPlaces maps_;
   std::vector<const char*> input_names_;
 };
 
 template <class... Where>
-absl::StatusOr<std::unique_ptr<Model>> LoadSession(const Where&... where) try {
+absl::StatusOr<std::unique_ptr<Model>> LoadSession(const ClassPlaces& classes, const Where&... where) try {
   const Ort::Env& environment = Environment();
   Ort::SessionOptions options;
   options.SetIntraOpNumThreads(1);
   // It would keep a plan of memory for each number of items that a run has ever had.
   options.DisableMemPattern();
-  return std::make_unique<OnnxModel>(Ort::Session(environment, where..., options));
+  // Loading computes the graph's constant parts.
+  const DivisionTrap trap;
+  return std::make_unique<OnnxModel>(Ort::Session(environment, where..., options), classes);
 } catch (const Ort::Exception& error) {
   return absl::InvalidArgumentError(error.what());
 }
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Model>> LoadOnnxBytes(const std::string& bytes) {
-  return LoadSession(bytes.data(), bytes.size());
+absl::StatusOr<std::unique_ptr<Model>> LoadOnnxBytes(const std::string& bytes, const ClassPlaces& classes) {
+  return LoadSession(classes, bytes.data(), bytes.size());
 }
 
-absl::StatusOr<std::unique_ptr<Model>> LoadOnnxFile(const std::filesystem::path& file) {
-  return LoadSession(file.c_str());
+absl::StatusOr<std::unique_ptr<Model>> LoadOnnxFile(const std::filesystem::path& file,
+                                                    const ClassPlaces& classes) {
+  return LoadSession(classes, file.c_str());
 }
 
 }  // namespace tariff::models

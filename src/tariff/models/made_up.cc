@@ -1,0 +1,84 @@
+#include "tariff/models/made_up.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "tariff/economy/random.h"
+#include "tariff/mesh/candidates.h"
+
+namespace tariff::models {
+namespace {
+
+// Appends one item's values. Real numbers vary, so that items score differently. Whole numbers are 0, which
+// any table has a row for.
+void MakeUp(const ScorerSpec& spec, const Input& input, int64_t width, Random& random, v1::Values& values) {
+  if (const auto sample = spec.samples.find(input.port.name); sample != spec.samples.end()) {
+    values.mutable_doubles()->Add(sample->second.numbers.begin(), sample->second.numbers.end());
+    values.mutable_strings()->Add(sample->second.strings.begin(), sample->second.strings.end());
+    return;
+  }
+  const bool mask = input.features.size() == 1 && input.features.front() == "$mask";
+  for (int64_t left = width; left > 0; --left) {
+    if (input.port.type == Element::kString) {
+      values.add_strings(std::to_string(0));
+    } else if (mask || !IsReal(input.port.type)) {
+      values.add_ints(mask ? 1 : 0);
+    } else {
+      values.add_floats(static_cast<float>(random.Uniform()));
+    }
+  }
+}
+
+}  // namespace
+
+MadeUp::MadeUp(const Mapping& mapping, int items, std::span<const int> widths)
+    : mapping_(mapping), positions_(items), values_(mapping.inputs().size()) {
+  std::iota(positions_.begin(), positions_.end(), 0);
+  for (size_t index = 0; index < values_.size(); ++index) {
+    const Input* list = mapping.AsOwnList(index);
+    const Input& input = list != nullptr ? *list : mapping.inputs()[index];
+    Random random(index);
+    const int rows = input.per_item ? items : 1;
+    const int64_t width = widths.empty() || !input.Takes(widths[index]) ? input.width : widths[index];
+    // A list of one could be broadcast to the items' length.
+    for (int row = 0; row < (list != nullptr ? 2 : rows); ++row)
+      MakeUp(mapping.spec(), input, width, random, values_[index]);
+    feed_.inputs.push_back(&input);
+    feed_.widths.push_back(CountOf(values_[index]) / rows);
+    feed_.columns.push_back({{&values_[index], feed_.widths.back(), !input.per_item}});
+  }
+}
+
+Exact MadeUp::ListEffect() const {
+  const absl::StatusOr<std::vector<Exact>> among = Score();
+  if (!among.ok()) return 0;
+  Exact effect = 0;
+  Exact largest = 0;
+  for (const int& item : positions_) {
+    const absl::StatusOr<std::vector<Exact>> alone = Score({&item, 1}, kNever);
+    if (!alone.ok()) return 0;
+    // A score that is scaled by the list's range is NaN in a list of one.
+    if (std::isnan(alone->front()) != std::isnan((*among)[item])) return 1;
+    effect = std::max(effect, std::abs(alone->front() - (*among)[item]));
+    largest = std::max({largest, std::abs(alone->front()), std::abs((*among)[item])});
+  }
+  return largest > 0 ? effect / largest : 0;
+}
+
+void MadeUp::VaryWholeNumbers() {
+  for (size_t index = 0; index < values_.size(); ++index) {
+    for (int at = 0; at < values_[index].ints_size(); ++at) {
+      if (at / feed_.widths[index] % 2 == 1) values_[index].set_ints(at, 1);
+    }
+  }
+}
+
+absl::StatusOr<std::vector<Exact>> MadeUp::Score(std::span<const int> positions, Time due) const {
+  std::vector<Exact> scores(positions.size());
+  const Rows rows{&feed_, positions, scores.data()};
+  if (absl::Status scored = mapping_.Score({&rows, 1}, due); !scored.ok()) return scored;
+  return scores;
+}
+
+}  // namespace tariff::models

@@ -1,0 +1,1 @@
+tariff_test(models_test tariff_models)

@@ -89,7 +89,7 @@ class Cluster:
         wait_for(lambda: self._api("GET", "namespaces/default"), "the API server", 120)
         self._serve(
             "kube-controller-manager --kubeconfig .kube/config --leader-elect=false --secure-port 0 "
-            "--controllers deployment,replicaset,statefulset,serviceaccount,disruption"
+            "--controllers deployment,replicaset,statefulset,serviceaccount,disruption,garbagecollector"
         )
 
     def _serve(self, command):

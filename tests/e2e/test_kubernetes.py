@@ -1,5 +1,6 @@
 """The Helm chart, by the commands of docs/kubernetes.md."""
 
+import json
 import re
 import subprocess
 import threading
@@ -7,22 +8,27 @@ from contextlib import closing
 
 import pytest
 
-from harness import ROOT
+from harness import ROOT, wait_for
 from kubelet import TOOLS, Cluster
 from name_servers import isolated
 from test_pods import POLICY
 
 pytestmark = pytest.mark.install
 MANUAL = (ROOT / "docs/kubernetes.md").read_text()
+STEPS = re.findall(r"```sh\n(.*?)```", MANUAL, re.DOTALL)
+
+
+def empty_cluster(own):
+    (own.folder / "deploy").symlink_to(ROOT / "deploy")
+    (own.folder / "policy.toml").write_text(POLICY.replace("local", "east"))
+    own.certs.rename(own.folder / "unused")
+    return closing(Cluster(own.folder))
 
 
 @isolated
 def test_a_region_installs_and_refuses_nothing_while_every_pod_is_replaced(own, _servers):
-    (own.folder / "deploy").symlink_to(ROOT / "deploy")
-    (own.folder / "policy.toml").write_text(POLICY.replace("local", "east"))
-    own.certs.rename(own.folder / "unused")
-    secrets, install, upgrade, request = re.findall(r"```sh\n(.*?)```", MANUAL, re.DOTALL)
-    with closing(Cluster(own.folder)) as cluster:
+    secrets, install, upgrade, request = STEPS
+    with empty_cluster(own) as cluster:
         cluster.sh(secrets + "kubectl label namespace ranking pod-security.kubernetes.io/enforce=restricted")
         assert "east/gen2/east-host-gen2-" in cluster.sh(install + request)
 
@@ -51,6 +57,53 @@ def test_a_region_installs_and_refuses_nothing_while_every_pod_is_replaced(own, 
                               "| kubectl create --dry-run=server --validate=strict -f -")
         assert "horizontalpodautoscaler.autoscaling/west-host-gpu" in accepted
         assert "west-store" not in accepted
+
+
+@isolated
+def test_the_stores_members_change_only_by_the_manuals_steps(own, _servers):
+    secrets, install, upgrade, _ = STEPS
+    few = " --set coordinator.replicas=1,matcher.replicas=1,gateway.replicas=0,hosts.gen2.replicas=1"
+    grow = upgrade.strip() + few + ",store.replicas=5"
+    access = " --certs certs --coordinators east-coordinator.ranking.svc.cluster.local:7000"
+    with empty_cluster(own) as cluster:
+        def change(words):
+            wait_for(lambda: cluster.sh(f"tariff {words}{access} >&2 && echo stored || true"), words, 60)
+
+        cluster.sh(secrets + install.strip() + few)
+        change("price set 0.00125")
+        assert "delete statefulset east-store" in cluster.sh(grow + " --timeout 10s 2>&1 || true")
+        cluster.sh(re.search(r"`(kubectl .* delete statefulset .*?)`", MANUAL)[1] + "\n" + grow)
+        change("pin")
+        assert "0.00125" in cluster.sh("tariff policy show" + access)
+        assert "5/5" in cluster.sh("kubectl -n ranking get statefulset east-store")
+        assert cluster.crashes == []
+
+
+@isolated
+def test_no_upgrade_takes_hosts_from_an_autoscaled_class(own, _servers):
+    with empty_cluster(own) as cluster:
+        # Only the counts matter, so no pod is admitted.
+        values = {"region": "east", "image": "tariff", "store": {"replicas": 0, "otherMembers": ["store:7400"]}}
+        absent = {"pod": {"serviceAccountName": "absent"}}
+        values |= {role: absent for role in ("coordinator", "matcher", "gateway")}
+        autoscaled = {"autoscaling": {"minReplicas": 4, "maxReplicas": 12, "laneCostPerHour": 1}}
+        # Helm 3 patches on the client's side, and Helm 4 applies on the server's.
+        for release, server_side in (("patched", "false"), ("applied", "true")):
+            def hosts_after(hosts):
+                (own.folder / "east.yaml").write_text(json.dumps(values | {"hosts": {"a": absent | hosts}}))
+                cluster.sh(f"helm upgrade -i {release} deploy/helm/tariff -f east.yaml --server-side={server_side}")
+                return int(cluster.sh(f"kubectl get deployment {release}-host-a -o jsonpath={{.spec.replicas}}"))
+
+            assert [hosts_after(it) for it in ({"replicas": 6}, autoscaled, autoscaled)] == [6, 6, 6]
+            # As the autoscaler does it.
+            cluster.sh(f"kubectl scale deployment {release}-host-a --replicas 9")
+            assert [hosts_after(autoscaled) for _ in range(2)] == [9, 9]
+
+
+def test_large_numbers_reach_the_command_line_whole(tmp_path):
+    (tmp_path / "values.yaml").write_text("{region: a, image: b, gateway: {args: [--seed, 12000000, 0.5]}}")
+    command = [TOOLS / "helm", "template", ROOT / "deploy/helm/tariff", "-f", tmp_path / "values.yaml"]
+    assert re.search(r'--seed\s+- "12000000"\s+- "0.5"', subprocess.check_output(command, text=True))
 
 
 @pytest.mark.parametrize("values, cause", [

@@ -33,7 +33,12 @@ containers:
   - name: tariff
     image: {{ default .root.Values.image .values.image | quote }}
     command: {{ concat .command (list "--certs=/etc/tariff/certs" "--probes=[$(POD_IP)]:7900") | toJson }}
-    args: {{ default list .values.args | toStrings | toJson }}
+    {{- /* Helm reads every number as a float, which toString would write as 1e+06. */}}
+    {{- $args := list }}
+    {{- range .values.args }}
+    {{- $args = append $args (kindIs "string" . | ternary . (toJson .)) }}
+    {{- end }}
+    args: {{ toJson $args }}
     env:
       - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
       - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
@@ -101,12 +106,39 @@ spec:
     matchLabels: {{- include "tariff.selector" . | nindent 6 }}
 {{- end }}
 
+{{/*
+The replicas that an autoscaled Deployment must go on stating, or nothing. Kubernetes sets a count that is no longer stated
+to 1, unless it was applied on the server's side and the autoscaler has since taken it over.
+*/}}
+{{- define "tariff.keptReplicas" -}}
+{{- $name := printf "%s-%s" .root.Release.Name .name }}
+{{- with lookup "apps/v1" "Deployment" .root.Release.Namespace $name }}
+{{- $autoscaler := lookup "autoscaling/v2" "HorizontalPodAutoscaler" .metadata.namespace $name }}
+{{- $stated := or (not $autoscaler) (dig "annotations" "tariff/keeps-replicas" "" .metadata) }}
+{{- $applied := false }}
+{{- $scaled := false }}
+{{- range .metadata.managedFields }}
+{{- $applied = or $applied (and (eq .manager "helm") (eq .operation "Apply")) }}
+{{- $scaled = or $scaled (eq (get . "subresource") "scale") }}
+{{- end }}
+{{- if and $stated (not (and $applied $scaled)) }}
+{{- max .spec.replicas $.values.autoscaling.minReplicas }}
+{{- end }}
+{{- end }}
+{{- end }}
+
 {{- define "tariff.deployment" -}}
+{{- $kept := and .values.autoscaling (include "tariff.keptReplicas" .) -}}
 apiVersion: apps/v1
 kind: Deployment
 {{ include "tariff.metadata" . }}
+  {{- if $kept }}
+  annotations: {tariff/keeps-replicas: "true"}
+  {{- end }}
 spec:
-  {{- if not .values.autoscaling }}
+  {{- if $kept }}
+  replicas: {{ $kept }}
+  {{- else if not .values.autoscaling }}
   replicas: {{ required (printf "%s needs replicas or autoscaling" .name) .values.replicas }}
   {{- end }}
   # Time for hosts and callers to find a new pod before an old one goes.

@@ -2,6 +2,20 @@
 {{- if and .prefix .replicas }}
 {{- fail "store.prefix is for an etcd of your own, so store.replicas must be 0" }}
 {{- end }}
+{{- /* Members with different lists ignore each other, so a rolling update would stall, and then end the quorum. */}}
+{{- $running := lookup "apps/v1" "StatefulSet" $.Release.Namespace (print $.Release.Name "-store") }}
+{{- range dig "spec" "template" "spec" "containers" list $running }}
+{{- range .command }}
+{{- if hasPrefix "--members=" . }}
+{{- $before := trimPrefix "--members=" . | splitList "," | sortAlpha }}
+{{- if not (deepEqual $before (include "tariff.store" $ | splitList "," | sortAlpha)) }}
+{{- fail (printf (print "the store's members cannot change while they run. Back the store up, stop it in every region with "
+      "`kubectl -n %s delete statefulset %s-store --cascade=foreground`, which keeps its volumes, and upgrade again. "
+      "See \"Change the store's members\" in docs/kubernetes.md") $.Release.Namespace $.Release.Name) }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- end }}
 {{- if .replicas }}
 {{- $it := dict "root" $ "name" "store" "values" . "keys" (list "store" "store-client") }}
 {{- $_ := set $it "ports" (dict "clients" 7400 "peers" 7401 "guards" 7402) }}

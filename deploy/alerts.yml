@@ -57,6 +57,18 @@ groups:
           max by (region) (label_replace(
             tariff_region_answers_per_second + tariff_region_refusals_per_second,
             "region", "$1", "exported_region", "(.+)"))
+      - record: product:tariff_product_refusals_per_second:max
+        expr: >-
+          max by (product) (label_replace(tariff_product_refusals_per_second, "product", "$1", "exported_product", "(.+)"))
+      - record: product:tariff:requests_per_second
+        expr: >-
+          max by (product) (label_replace(
+            tariff_product_answers_per_second + tariff_product_refusals_per_second,
+            "product", "$1", "exported_product", "(.+)"))
+      - record: product:tariff:pinned_outside_shadow
+        expr: >-
+          max by (product) (label_replace(
+            tariff_product_pinned - tariff_product_shadow, "product", "$1", "exported_product", "(.+)"))
       # The signal for an autoscaler. It is absent where a cap or an override binds, since more hosts add nothing there.
       - record: region_class:tariff:lane_worth_per_hour
         expr: >-
@@ -78,8 +90,7 @@ groups:
           runbook: docs/runbook.md#tariffrefusing
       - alert: TariffProductRefusing
         expr: >-
-          (max by (product) (tariff_product_refusals_per_second)
-          > 0.01 * max by (product) (tariff_product_answers_per_second + tariff_product_refusals_per_second))
+          (product:tariff_product_refusals_per_second:max > 0.01 * product:tariff:requests_per_second)
           unless on () (region:tariff_region_refusals_per_second:max > 0.01 * region:tariff:requests_per_second)
         for: 2m
         labels: {severity: page}
@@ -211,11 +222,11 @@ groups:
           summary: "Silent matchers hold over 5% of the budget of {{ $labels.region }}."
           runbook: docs/runbook.md#tariffbudgetstranded
       - alert: TariffPinned
-        expr: max(tariff_fleet_pinned - tariff_fleet_shadow) == 1
+        expr: product:tariff:pinned_outside_shadow == 1
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: "The fleet has been pinned to one depth for an hour."
+          summary: "The product {{ $labels.product }} has been pinned to one depth for an hour."
           runbook: docs/runbook.md#tariffpinned
       - alert: TariffCertificateExpiring
         expr: of:tariff_certificate_expiry_timestamp_seconds:min - time() < 14 * 86400

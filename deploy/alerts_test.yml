@@ -35,8 +35,8 @@ tests:
       - {series: tariff_matcher_answers_total, values: 0+1000x90}
       - {series: tariff_matcher_retries_total, values: 0+10x90}
       - {series: tariff_serving, values: 1x90}
-      - {series: tariff_fleet_pinned, values: 1x90}
-      - {series: tariff_fleet_shadow, values: 1x90}
+      - {series: 'tariff_product_pinned{product="ads"}', values: 1x90}
+      - {series: 'tariff_product_shadow{product="ads"}', values: 1x90}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 90m, exp_samples: []}
 
@@ -69,8 +69,8 @@ tests:
       - {series: tariff_matcher_answers_total, values: 0+1000x90}
       - {series: tariff_matcher_retries_total, values: 0+30x90}
       - {series: tariff_serving, values: 0x90}
-      - {series: tariff_fleet_pinned, values: 1x90}
-      - {series: tariff_fleet_shadow, values: 0x90}
+      - {series: 'tariff_product_pinned{product="ads"}', values: 1x90}
+      - {series: 'tariff_product_shadow{product="ads"}', values: 0x90}
     promql_expr_test:
       - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
         eval_time: 90m

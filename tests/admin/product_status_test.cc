@@ -101,6 +101,22 @@ TEST_F(ProductStatus, ATurnStandsUntilTheNextIsOverdue) {
   EXPECT_EQ(At(6s).products(0).traffic().answers(), 0);
 }
 
+TEST_F(ProductStatus, ARowHasTheDepthThatIsOnTrial) {
+  wire::Policy::Product ads = SampleProduct();
+  ads.mutable_depths()->RemoveLast();
+  wire::Rollout& trial = *ads.mutable_rollout();
+  *trial.mutable_candidate() = SampleProduct();
+  trial.set_id(1);
+  trial.set_share(0.4);
+  trial.set_step_s(60);
+  trial.set_trial_depth("full");
+  SetTable(ads, policy);
+  ReportAds(400, 0);
+  const Status::Product row = At(0s).products(0);
+  ASSERT_EQ(row.depths_size(), 1);
+  EXPECT_EQ(row.depths(0).name(), "full");
+}
+
 TEST_F(ProductStatus, NamesAProductWithoutAHostAndAHostWithoutAProduct) {
   EXPECT_THAT(At(0s).health_detail(), HasSubstr("no live host has the baseline of ads"));
   Hold(matchers[0], {"ads/big"}, 1);

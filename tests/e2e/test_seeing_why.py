@@ -65,10 +65,8 @@ def test_explain_says_where_the_time_went(shared_fleet):
 def test_every_query_of_the_dashboard_gets_numbers_from_prometheus(shared_fleet, tmp_path):
     need("prometheus")
     targets = [node.http for node in shared_fleet.nodes.values() if node.kind != "store"]
-    job = {
-        "job_name": "tariff",
-        "static_configs": [{"targets": targets, "labels": {"region": "of-the-target"}}],
-    }
+    labels = {"region": "of-the-target", "product": "of-the-target"}
+    job = {"job_name": "tariff", "static_configs": [{"targets": targets, "labels": labels}]}
     (tmp_path / "prometheus.yml").write_text(
         json.dumps({"global": {"scrape_interval": "1s"}, "scrape_configs": [job]})
     )

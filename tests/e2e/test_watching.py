@@ -30,7 +30,8 @@ def test_the_alert_rules_hold_where_targets_have_labels_of_the_same_names(tmp_pa
     need("promtool")
 
     def as_scraped(series):
-        return re.sub(r'\b(region|class|member|scorer|of)="', r'\1="of-the-target", exported_\1="', series[0])
+        labels = r'\b(region|class|member|scorer|of|product)="'
+        return re.sub(labels, r'\1="of-the-target", exported_\1="', series[0])
 
     tests = re.sub(r"series: '.*'", as_scraped, RULES.with_name("alerts_test.yml").read_text())
     (tmp_path / "tests.yml").write_text(tests)

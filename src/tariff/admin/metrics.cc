@@ -79,6 +79,7 @@ void CollectProduct(const Status::Product& product, MetricSink& sink) {
   sink.Gauge("tariff_product_unserved", "1 if hosts are live, and none has its baseline.", product.unserved(),
              labels);
   sink.Gauge("tariff_product_pinned", "1 if its depth is pinned.", !product.pinned_depth().empty(), labels);
+  sink.Gauge("tariff_product_shadow", "1 if it is in shadow mode.", product.shadow(), labels);
   if (product.has_spend()) {
     sink.Gauge("tariff_product_spend_lanes", "Lanes kept busy.", product.spend(), labels);
     sink.Gauge("tariff_product_worth_per_second", "Expected worth over the baselines'.", product.worth(),

@@ -142,6 +142,7 @@ void AddProducts(const Snapshot& snapshot, const FleetView& view, Status& status
     line.set_name(table.name());
     line.set_deadline_ms(table.has_deadline_ms() ? table.deadline_ms() : snapshot.policy().deadline_ms());
     line.set_pinned_depth(table.pinned_depth());
+    line.set_shadow(table.shadow());
     for (const auto& scorer : table.scorers()) {
       if (scorer.disabled()) line.add_disabled(scorer.name());
     }

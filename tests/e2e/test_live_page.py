@@ -250,3 +250,77 @@ def test_a_phone_shows_prices_and_the_names_of_depths(fleet, browser, tmp_path):
     assert len(prices) == 24
     assert all(0 <= box["left"] < box["right"] <= 360 for box in names + prices)
     assert all(a["bottom"] <= b["top"] + 1 for a, b in itertools.pairwise(names))
+
+
+def test_a_selected_headline_still_tells_of_an_outage(fleet, browser):
+    browser.get(f"http://{fleet.find('coordinator')[0].http}/")
+    await_health(fleet, browser, "IDLE", "")
+    browser.execute_script("getSelection().setBaseAndExtent(health.firstChild, 0, health.firstChild, 4)")
+    for node in fleet.find("host"):
+        node.stop()
+    await_health(fleet, browser, "DOWN", "bad")
+
+
+@pytest.mark.parametrize("kind", ["host", "matcher"])
+def test_the_headline_names_every_region_that_has_lost_nodes(fleet, browser, kind):
+    browser.get(f"http://{fleet.find('coordinator')[0].http}/")
+    for node in fleet.find(kind, "central") + fleet.find(kind, "west"):
+        node.stop()
+    wait_for(lambda: all(it in text_of(browser, "health") for it in ("central", "west")), "both names")
+
+
+def test_the_chart_takes_no_spend_from_before_a_cut_for_an_overspend(shared_fleet, browser):
+    # A real fleet's spend is too uneven to assert on, so the page is told of a cut from 4 lanes to 1.
+    cut = """
+        const real = fetch;
+        window.samples = new Set();
+        window.fetch = async (path, options) => {
+          if (path === "history.json") return Response.json([]);
+          const status = await (await real(path, options)).json();
+          const count = samples.add(status.sampled_s).size;
+          status.spend_predates_change = count > 1 && count < 7;
+          const figures = { budget: count > 1 ? 1 : 4, spend: count < 7 ? 3 : 0.9 };
+          for (const region of status.regions) Object.assign(region, figures);
+          return Response.json(status);
+        };"""
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": cut})
+    browser.get(f"http://{shared_fleet.find('coordinator')[0].http}/")
+    wait_for(lambda: browser.execute_script("return samples.size") > 7, "the spend to settle")
+    limit, line = browser.execute_script("""
+        const read = (kind, name) => document.querySelector(`#spend-chart .${kind}`).getAttribute(name);
+        return [read("limit", "y1"), read("series", "d")];""")
+    assert min(map(float, re.findall(r",([\d.]+)", line))) > float(limit)
+
+
+def test_the_banner_names_each_products_pin_and_shadow_mode(make_fleet, browser):
+    fleet = make_fleet("""
+        seed = 1
+        duration_s = 3600
+        products = { default = { salt = 0 }, ads = { salt = 1 } }
+        surfaces.feed = { product = "default", share = 0.5, value_median = 1, value_sigma = 1 }
+        surfaces.ads = { product = "ads", share = 0.5, value_median = 1, value_sigma = 1 }
+        regions.east = { hosts = { gen2 = 2 }, rate = 50 }""")
+    browser.get(f"http://{fleet.find('coordinator')[0].http}/")
+    fleet.tariff("pin", "200_none", "--product", "ads")
+    wait_for(lambda: "Pinned to: 200_none for ads." in text_of(browser, "notices"), "the pin")
+    fleet.tariff("pin", "200_none", "--product", "ads", "--shadow")
+    wait_for(lambda: "Shadow mode serves: 200_none for ads." in text_of(browser, "notices"), "shadow mode")
+    assert "pinned" not in (text_of(browser, "notices") + text_of(browser, "products")).lower()
+
+
+def test_long_names_are_cut_off_at_no_width(make_fleet, browser):
+    fleet = make_fleet("""
+        seed = 1
+        duration_s = 3600
+        regions.northamerica_northeast_montreal_2 = { hosts = { gen2 = 2 }, rate = 50 }""")
+    browser.get(f"http://{fleet.find('coordinator')[0].http}/")
+    cut_off = """
+        return [...document.querySelectorAll("th, td, dt, dd, #flows text, .legend span")].filter((node) => {
+          const [own, card] = [node, node.closest("section")].map((it) => it.getBoundingClientRect());
+          return own.width > 0 && (own.left < card.left || own.right > card.right);
+        }).length;"""
+    wait_for(lambda: "montreal" in text_of(browser, "flows"), "the flows")
+    for width in (1400, 1120, 960, 720, 400):
+        window = {"width": width, "height": 2000, "deviceScaleFactor": 1, "mobile": False}
+        browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", window)
+        wait_for(lambda: browser.execute_script(cut_off) == 0, f"all to fit in {width} px")

@@ -1,6 +1,7 @@
 #include "tariff/admin/health.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
@@ -42,6 +43,26 @@ std::string Misplaced(const Status& status) {
          figures::FirstFew({status.useless_hosts().begin(), status.useless_hosts().end()});
 }
 
+// Clauses that go on from what callers get, or nothing.
+std::string MissingNodes(const Status& status) {
+  std::vector<std::string> short_of_hosts;
+  for (const Status::Region& region : status.regions()) {
+    if (!region.too_few_hosts()) continue;
+    short_of_hosts.push_back(absl::StrCat(region.live_hosts(), " of ", region.hosts(),
+                                          short_of_hosts.empty() ? " hosts run in " : " in ", region.name()));
+  }
+  std::string text = short_of_hosts.empty() ? "" : ", and only " + figures::FirstFew(short_of_hosts);
+  const uint32_t laggards = status.laggard_count();
+  if (laggards == 0) return text;
+  std::set<std::string> regions;
+  for (const Status::Laggard& laggard : status.laggards()) {
+    if (!laggard.region().empty()) regions.insert(laggard.region());
+  }
+  absl::StrAppend(&text, ", and ", laggards, laggards == 1 ? " node is" : " nodes are", " silent or behind");
+  if (!regions.empty()) text += " in " + figures::FirstFew({regions.begin(), regions.end()});
+  return text;
+}
+
 std::pair<Status::Health, std::string> Judge(std::span<const RegionSurvey> surveys, const Status& status) {
   if (std::ranges::none_of(surveys, &RegionSurvey::live_gateways))
     return {Status::UNHEARD, "no gateway reports, so callers may be getting nothing"};
@@ -54,15 +75,8 @@ std::pair<Status::Health, std::string> Judge(std::span<const RegionSurvey> surve
   if (std::string few = RefusingOver(0, status); !few.empty()) return {Status::IMPAIRED, few};
   if (traffic.answers() == 0 && traffic.errors() > 0) return {Status::IMPAIRED, "every request is malformed"};
   const std::string callers = traffic.answers() > 0 ? "requests are answered" : "no requests come";
-  if (const auto few = std::ranges::find_if(status.regions(), &Status::Region::too_few_hosts);
-      few != status.regions().end()) {
-    return {Status::IMPAIRED, absl::StrCat(callers, ", and only ", few->live_hosts(), " of ", few->hosts(),
-                                           " hosts run in ", few->name())};
-  }
-  if (const uint32_t laggards = status.laggard_count(); laggards > 0) {
-    return {Status::IMPAIRED, absl::StrCat(callers, ", and ", laggards,
-                                           laggards == 1 ? " node is" : " nodes are", " silent or behind")};
-  }
+  if (const std::string missing = MissingNodes(status); !missing.empty())
+    return {Status::IMPAIRED, callers + missing};
   return {traffic.answers() > 0 ? Status::SERVING : Status::IDLE, callers};
 }
 

@@ -28,6 +28,7 @@ const char* ContentType(std::string_view name) {
 std::string ChartedPart(const wire::FleetStatus& status) {
   wire::FleetStatus part;
   if (status.has_spend()) part.set_spend(status.spend());
+  part.set_spend_predates_change(status.spend_predates_change());
   part.set_budget(status.budget());
   part.set_deadline_ms(status.deadline_ms());
   part.mutable_change()->set_version(status.change().version());

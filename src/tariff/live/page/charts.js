@@ -6,6 +6,8 @@ import { atLeast, colour, figure, html, ifKnown, meter, percent, row, sum, svg, 
 export const SPAN = 120;
 /** Samples that are more seconds apart than this have lost some between them. */
 export const GAP = 2.5;
+/** Pixels to allow for a letter of a label, and for a line. */
+const [LETTER, LINE] = [7.5, 13];
 
 /** @typedef {{name: string, colour: string, values: number[]}} Series */
 /** @typedef {{age: number, changed: boolean}} Moment Its age is in seconds. */
@@ -77,8 +79,11 @@ const hidesTraffic = (region) => !region.traffic || region.silent_gateways > 0;
  * @param {number} width @param {import("./status").Region[]} regions
  */
 export function flowChart(width, regions) {
-  // A region without traffic has no height, so the gaps and the ends leave room for its two labels.
-  const [margin, bar, gap, head, foot] = [84, 6, 30, 30, 16];
+  const longest = Math.max(1, ...regions.map((region) => region.name.length));
+  const letters = Math.max(10, Math.min(longest, Math.floor(width / 3 / LETTER)));
+  const more = LINE * (Math.ceil(longest / letters) - 1);
+  // A region without traffic has no height, so the gaps and the ends leave room for its name's lines and its figure.
+  const [margin, bar, gap, head, foot] = [LETTER * letters + 6, 6, 30 + more, 30 + more, 16];
   const rates = regions.map((from) => regions.map((to) => from.flows[to.name] || 0));
   const entering = rates.map(sum);
   const served = regions.map((_, to) => sum(rates.map((row) => row[to])));
@@ -97,9 +102,10 @@ export function flowChart(width, regions) {
       const x = left ? margin : width - margin - bar;
       const [text, anchor] = left ? [x - 6, "end"] : [x + bar + 6, "start"];
       const middle = y + (scale * total) / 2;
+      const lines = regions[index].name.match(new RegExp(`.{1,${letters}}`, "g")) ?? [];
       picture.append(
         svg("rect", { x, y, width: bar, height: Math.max(1, scale * total), class: `solid ${colour(index)}` }),
-        label(text, middle - 2, anchor, regions[index].name, "name"),
+        ...lines.map((line, at) => label(text, middle - 2 - LINE * (lines.length - 1 - at), anchor, line, "name")),
         label(text, middle + 11, anchor, atLeast(total, (left ? [regions[index]] : regions).some(hidesTraffic))),
       );
       return y;

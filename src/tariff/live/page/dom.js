@@ -33,14 +33,26 @@ export function byId(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
 }
 
+const HOLD_MS = 5000;
+let selectedAt = -Infinity;
+document.addEventListener("selectionchange", () => (selectedAt = performance.now()));
+
 /**
- * Changes only what differs, since a node that is replaced loses its selection and its focus. The text at
- * either end of a selection stays as it is, so that a figure can be copied.
+ * The figures at either end of a new selection stand still for a moment, so that they can be copied. Words never do.
+ * @param {Node} present @param {Node} fresh
+ */
+function isHeld(present, fresh) {
+  const selection = getSelection();
+  if (!selection || selection.isCollapsed || performance.now() - selectedAt > HOLD_MS) return false;
+  const [before, after] = [present, fresh].map((node) => node.nodeValue?.replace(/[\d.,]+/g, "0"));
+  return before === after && [selection.anchorNode, selection.focusNode].includes(present);
+}
+
+/**
+ * Changes only what differs, since a node that is replaced loses its selection and its focus.
  * @param {Element} old @param {Element} fresh
  */
 function patch(old, fresh) {
-  const selection = getSelection();
-  const held = selection && !selection.isCollapsed ? [selection.anchorNode, selection.focusNode] : [];
   const wanted = Array.from(fresh.childNodes);
   Array.from(old.childNodes).slice(wanted.length).forEach((node) => node.remove());
   wanted.forEach((node, at) => {
@@ -56,7 +68,7 @@ function patch(old, fresh) {
         else present.setAttribute(name, value);
       }
       patch(present, node);
-    } else if (!held.includes(present)) {
+    } else if (!isHeld(present, node)) {
       present.nodeValue = node.nodeValue;
     }
   });

@@ -2,7 +2,7 @@
 
 import { GAP, SPAN, depthChart, flowChart, lineChart } from "./charts.js";
 import { atLeast, byId, colour, figure, fill, html, ifKnown, lanes, meter, percent, row, sum, whole } from "./dom.js";
-import { chosenDepths, drawProducts } from "./products.js";
+import { chosenDepths, drawProducts, ofProducts } from "./products.js";
 
 /** @typedef {import("./status").Status} Status */
 /** @typedef {import("./status").Region} Region */
@@ -54,9 +54,7 @@ function drawTiles(status) {
   const resting = sum(status.regions.flatMap((region) => region.classes.map((pool) => pool.resting_hosts)));
   const partial = hidesHosts(status);
   const rest = resting > 0 ? `, ${atLeast(resting, partial)} resting` : "";
-  // What was spent before a cut is no overspend.
-  const outdated = status.spend_predates_change && (status.spend ?? 0) > status.budget;
-  const spend = outdated ? undefined : status.spend;
+  const spend = spendUnderBudget(status, status);
   const used = ifKnown(spend, (known) => `${partial ? "≥ " : ""}${whole(percent(known, status.budget))}%`);
   const spent = `${lanesAtLeast(spend, partial)} of ${lanes(status.budget)} lanes`;
   drawTile("spend", used, `${spent}, price ${figure(status.price)}`);
@@ -80,10 +78,11 @@ function notices(status) {
     listed("Gateways whose traffic is unknown", unheard.map((it) => `${whole(it.silent_gateways)} in ${it.name}`)) +
     listed("Hosts whose spend is unknown", unknown.map((it) => `${whole(it.unknown_hosts)} in ${it.name}`)) +
     listed("Lanes stranded with silent hosts", stranded) +
-    listed(status.shadow ? "Shadow mode serves" : "Pinned to", status.pinned_depth ? [status.pinned_depth] : []) +
+    listed("Pinned to", ofProducts(status, (it) => (it.pinned_depth && !it.shadow ? [it.pinned_depth] : []))) +
+    listed("Shadow mode serves", ofProducts(status, (it) => (it.pinned_depth && it.shadow ? [it.pinned_depth] : []))) +
     listed("Slow hosts", status.slow_hosts.map((it) => it.name)) +
     listed("Drained", status.drained) +
-    listed("Disabled", status.disabled) +
+    listed("Disabled", ofProducts(status, (it) => it.disabled)) +
     listed("Price floors", floors);
   const obstacles = [
     status.reaches_store ? "" : "This coordinator cannot reach the store. The fleet may have a newer version.",
@@ -98,13 +97,13 @@ function notices(status) {
 const drawNotices = (status) => fill("notices", ...notices(status));
 
 /**
- * The latest spend, against the loosest budget that it may have been made under.
- * @param {Region[]} recent
+ * What was spent before a cut is no overspend, so it is left out, as `tariff status` leaves it out.
+ * @param {Status | Region} scope @param {Status} status
  */
-function budgetUsed(recent) {
-  const { spend = NaN } = recent[recent.length - 1] || {};
-  return (100 * spend) / Math.max(...recent.map((region) => region.budget));
-}
+const spendUnderBudget = ({ spend, budget }, status) => (status.spend_predates_change && (spend ?? 0) > budget ? undefined : spend);
+
+/** @param {Region} region @param {Status} status */
+const budgetUsed = (region, status) => (100 * (spendUnderBudget(region, status) ?? NaN)) / region.budget;
 
 /**
  * Says in each picture's caption what it leaves out, now or at any time that it spans.
@@ -126,20 +125,22 @@ function drawCharts(status, history) {
     age: status.sampled_s - sample.sampled_s,
     changed: at > 0 && sample.change.version !== history[at - 1].change.version,
   }));
-  /** @param {number} samples @param {(recent: Region[]) => number} read */
-  const byRegion = (samples, read) =>
+  /** @param {(region: Region, sample: Status) => number} read */
+  const byRegion = (read) =>
     status.regions.map(({ name }, index) => {
-      const own = history.map((sample) => sample.regions.filter((region) => region.name === name));
-      const values = own.map((_, at) => read(own.slice(Math.max(0, at + 1 - samples), at + 1).flat()));
+      const values = history.map((sample) => {
+        const own = sample.regions.find((region) => region.name === name);
+        return own ? read(own, sample) : NaN;
+      });
       return { name, colour: colour(index), values };
     });
-  const prices = byRegion(1, ([{ cell_price = NaN } = {}]) => cell_price);
+  const prices = byRegion(({ cell_price = NaN }) => cell_price);
   const latency = [
     { name: "median", colour: "c5", values: history.map((sample) => sample.traffic?.p50_ms ?? NaN) },
     { name: "99th percentile", colour: "c4", values: history.map((sample) => sample.traffic?.p99_ms ?? NaN) },
   ];
   const width = byId("spend-chart").clientWidth;
-  fill("spend-chart", ...lineChart(width, byRegion(3, budgetUsed), moments, 100));
+  fill("spend-chart", ...lineChart(width, byRegion(budgetUsed), moments, 100));
   fill("price-chart", ...lineChart(width, prices, moments));
   fill("latency-chart", ...lineChart(width, latency, moments, status.deadline_ms));
   fill("flows", flowChart(byId("flows").clientWidth, status.regions));
@@ -224,8 +225,11 @@ function liftTerms({ depth, quality, lift, margin, cost_ms, others_cost_ms }) {
 }
 
 /** @param {Status} status */
-function drawLearning({ learning }) {
-  if (!learning || learning.off) return fill("learning", ...term("Model", learning ? "learning is off" : "?"));
+function drawLearning({ learning, product, products }) {
+  fill("learning-of", product && products.length > 1 ? `of ${product}` : "");
+  if (!product) return fill("learning", ...term("Models", "one for each product; see tariff status --product NAME"));
+  if (!learning) return fill("learning", ...term("Model", "unknown until the planner reports it", "warn"));
+  if (learning.off) return fill("learning", ...term("Model", "learning is off"));
   const guessing = learning.blind_source === "GUESSED" && learning.blind_share > 0;
   const exploring = `${figure(100 * learning.explore_share)}% of requests explore`;
   fill(

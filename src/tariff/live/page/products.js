@@ -18,11 +18,18 @@ export function chosenDepths(status) {
   return !product || product.name === status.product ? status.depths : product.depths;
 }
 
+/**
+ * The names that `read` finds in all products, each with its product's if there are several.
+ * @param {Status} status @param {(product: Product) => string[]} read
+ */
+export const ofProducts = ({ products }, read) =>
+  products.flatMap((it) => read(it).map((name) => (products.length > 1 ? `${name} for ${it.name}` : name)));
+
 /** @param {Status} status @param {Product} product */
-function notes(status, { name, pinned_depth, disabled }) {
+function notes(status, { name, pinned_depth, shadow, disabled }) {
   const wanted = status.wanted_models.filter((it) => it.product === name);
   return [
-    ...(pinned_depth ? [`pinned to ${pinned_depth}`] : []),
+    ...(pinned_depth ? [`${shadow ? "shadow mode serves" : "pinned to"} ${pinned_depth}`] : []),
     ...disabled.map((scorer) => `${scorer} is disabled`),
     ...wanted.slice(0, 1).map((it) => `wants ${it.scorers.join(" and ")} on more of ${it.region}/${it.hardware}`),
   ].join("; ");

@@ -78,6 +78,7 @@ export interface Product {
   unserved: boolean;
   depths: Status["depths"];
   pinned_depth: string;
+  shadow: boolean;
   disabled: string[];
 }
 

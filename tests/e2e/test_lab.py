@@ -193,6 +193,17 @@ def test_the_demos_hints_work_and_ctrl_c_cleans_up():
     wait_for(lambda: not any(map(is_running, pids)), "the fleet to end")
 
 
+def test_the_demos_description_follows_a_node_that_dies_and_restarts(fleet):
+    def pid():
+        nodes = json.loads((fleet.folder / "fleet.json").read_text())["nodes"]
+        return next(node["pid"] for node in nodes if node["name"] == "east/gen3/0")
+
+    fleet.nodes["east/gen3/0"].stop()
+    wait_for(lambda: pid() is None, "the id to go")
+    (fleet.folder / "fleet/restart").touch()
+    assert is_running(wait_for(pid, "the new id"))
+
+
 def test_a_demo_whose_port_is_taken_says_what_to_do():
     address = loopback_address()
     with socket.create_server((address, 7402)):

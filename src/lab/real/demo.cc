@@ -84,6 +84,7 @@ absl::Status CheckPortsAreFree(const Placement& placement) {
 }
 
 absl::Status Describe(const Fleet& fleet, const std::filesystem::path& path) {
+  if (path.empty()) return absl::OkStatus();
   const Launch& launch = fleet.launch();
   nlohmann::json nodes = nlohmann::json::array();
   for (const NodeId id : fleet.nodes()) {
@@ -94,7 +95,8 @@ absl::Status Describe(const Fleet& fleet, const std::filesystem::path& path) {
                      {"cell", node.cell < 0 ? "" : launch.layout.cells[node.cell].name},
                      {"address", node.address},
                      {"http", launch.placement.sites[id].http},
-                     {"pid", fleet.pid(id)},
+                     // To `kill`, 0 would be the whole process group.
+                     {"pid", fleet.pid(id) != 0 ? nlohmann::json(fleet.pid(id)) : nlohmann::json()},
                      {"log", launch.Log(id)},
                      {"command", launch.Command(id, /*first=*/false)}});
   }
@@ -123,7 +125,7 @@ std::string CrashHints(const Launch& launch) {
 }
 
 // A user may kill nodes to see what happens, and the status names those that are missing.
-absl::Status TendNodes(Fleet& fleet) {
+absl::Status TendNodes(Fleet& fleet, const std::filesystem::path& description) {
   const Launch& launch = fleet.launch();
   std::error_code ignored;
   const bool restart = std::filesystem::remove(launch.options.folder / kRestartFile, ignored);
@@ -133,7 +135,9 @@ absl::Status TendNodes(Fleet& fleet) {
     if (!restart || fleet.pid(id) != 0) continue;
     LAB_TRY(fleet.Do({.kind = Action::Kind::kStart, .node = id}, Faults(launch.scenario, launch.layout)));
   }
-  return died || restart ? ListLastRegion(fleet) : absl::OkStatus();
+  if (!died && !restart) return absl::OkStatus();
+  LAB_TRY(ListLastRegion(fleet));
+  return Describe(fleet, description);
 }
 
 absl::StatusOr<std::string> Welcome(const Fleet& fleet) {
@@ -178,13 +182,13 @@ void Redraw(const std::string& text, const winsize& size, std::ostream& out) {
 }
 
 absl::Status Show(Fleet& fleet, const std::string& welcome, const std::vector<std::unique_ptr<Load>>& loads,
-                  Interrupts& interrupts, std::ostream& out) {
+                  const std::filesystem::path& description, Interrupts& interrupts, std::ostream& out) {
   absl::StatusOr<OperatorCall> call = OperatorAccess(fleet.launch());
   if (!call.ok()) return call.status();
   call->timeout = kRefresh;
   out << welcome << std::flush;
   for (int turn = 1; interrupts.SleepUntil(Now() + kRefresh).ok(); ++turn) {
-    LAB_TRY(TendNodes(fleet));
+    LAB_TRY(TendNodes(fleet, description));
     for (const std::unique_ptr<Load>& load : loads) load->TakeRows();
     winsize size{};
     const bool terminal = ioctl(STDOUT_FILENO, TIOCGWINSZ, &size) == 0;
@@ -249,8 +253,8 @@ absl::Status RunDemo(const Scenario& scenario, const DemoOptions& options, std::
   const absl::StatusOr<std::string> welcome = Welcome(fleet);
   if (!welcome.ok()) return welcome.status();
   // Scripts wait for this file, so it comes after the others.
-  if (!options.describe.empty()) LAB_TRY(Describe(fleet, options.describe));
-  return Show(fleet, *welcome, *loads, interrupts, out);
+  LAB_TRY(Describe(fleet, options.describe));
+  return Show(fleet, *welcome, *loads, options.describe, interrupts, out);
 }
 
 absl::Status LoadDemo(const Scenario& scenario, const DemoOptions& options,

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "learn/paper_loop.h"
+#include "tariff/economy/arms.h"
 #include "tariff/learn/holdout.h"
 
 namespace tariff {
@@ -35,6 +36,31 @@ TEST_F(Learned, OutlivesAChangeOfTheDepths) {
   EXPECT_EQ(after[1], before[9]);
   EXPECT_EQ(after[9], before[1]);
   EXPECT_NEAR(after.back(), before[9] + 0.25, 1e-5);
+}
+
+TEST(StagedDefinition, KeepsItsOwnGainIfPromotedAndLeavesItToNoOther) {
+  const wire::Policy::Product stable = TopLevelProduct(PaperMarket(1).snapshot()->policy());
+  const auto redefined = [&](int items) {
+    wire::Policy::Product table = stable;
+    table.mutable_depths(1)->mutable_stages()->rbegin()->set_items(items);
+    return table;
+  };
+  const auto staged = [&](int items) {
+    wire::Policy::Product table = stable;
+    table.mutable_rollout()->set_id(1);
+    *table.mutable_rollout()->mutable_candidate() = redefined(items);
+    return Catalog(JointTable(table));
+  };
+  wire::Model model = CarriedOver({}, staged(7));
+  auto& gains = *model.mutable_blind()->mutable_gain()->add_terms()->mutable_weights();
+  gains.Resize(stable.depths_size(), 0);
+  gains[1] = -3;
+  gains.Add(50);
+
+  EXPECT_EQ(GainsOf(model, staged(7), {}).back(), 50);
+  EXPECT_EQ(GainsOf(model, Catalog(redefined(7)), {})[1], 50) << "promoted";
+  EXPECT_EQ(GainsOf(model, Catalog(stable), {})[1], -3) << "aborted";
+  EXPECT_LT(GainsOf(model, staged(8), {}).back(), 10) << "another is staged";
 }
 
 TEST_F(Learned, OnePartsWinAfterAChangeOfTheDepthsKeepsTheOthers) {

@@ -2,8 +2,11 @@
 
 #include <cmath>
 #include <numeric>
+#include <string>
+#include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/economy/arms.h"
 #include "tariff/economy/estimate.h"
 
 namespace tariff {
@@ -36,15 +39,29 @@ bool Sound(const wire::Function& function, int outputs, int scorers) {
          Bounded(function.samples(), kMaxQuality);
 }
 
-template <class Named>
-std::vector<int> Columns(const std::vector<Named>& list,
-                         const google::protobuf::RepeatedPtrField<std::string>& names) {
-  std::vector<int> columns;
-  for (const Named& item : list) {
-    const auto found = std::ranges::find(names, item.name);
-    columns.push_back(found == names.end() ? -1 : static_cast<int>(found - names.begin()));
-  }
-  return columns;
+int Column(const google::protobuf::RepeatedPtrField<std::string>& names, const std::string& name) {
+  const auto found = std::ranges::find(names, name);
+  return found == names.end() ? -1 : static_cast<int>(found - names.begin());
+}
+
+// Such as `deep~light:200,large:20`. It is the same while a new definition is staged, and once it is
+// promoted.
+std::string NameWithStages(const Catalog& catalog, const Depth& depth) {
+  std::string name = depth.name.substr(0, depth.name.rfind(kCandidateSuffix));
+  for (const char* separator = "~"; const Stage& stage : depth.stages)
+    absl::StrAppend(&name, std::exchange(separator, ","), catalog.scorers()[stage.scorer].name, ":",
+                    stage.items);
+  return name;
+}
+
+// A staged definition shares its name with the one in force, and with those staged before and after it.
+std::string OutputName(const Catalog& catalog, const Depth& depth) {
+  return depth.name.ends_with(kCandidateSuffix) ? NameWithStages(catalog, depth) : depth.name;
+}
+
+int ColumnOfDepth(const wire::Model& model, const Catalog& catalog, const Depth& depth) {
+  const int exact = Column(model.depths(), NameWithStages(catalog, depth));
+  return exact >= 0 ? exact : Column(model.depths(), OutputName(catalog, depth));
 }
 
 google::protobuf::RepeatedField<float> Picked(const google::protobuf::RepeatedField<float>& numbers,
@@ -93,8 +110,10 @@ ByScorer StepsTo(const Catalog& catalog, absl::Span<const float> gains, int dept
 }
 
 wire::Model CarriedOver(const wire::Model& model, const Catalog& catalog) {
-  const std::vector<int> scorers = Columns(catalog.scorers(), model.scorers());
-  std::vector<int> depths = Columns(catalog.depths(), model.depths());
+  std::vector<int> scorers;
+  for (const Scorer& scorer : catalog.scorers()) scorers.push_back(Column(model.scorers(), scorer.name));
+  std::vector<int> depths;
+  for (const Depth& depth : catalog.depths()) depths.push_back(ColumnOfDepth(model, catalog, depth));
   // Gains are over the baseline, and say nothing of another.
   const bool same_baseline = depths[kBaseline] == kBaseline;
   std::vector<float> stated(depths.size());
@@ -107,7 +126,7 @@ wire::Model CarriedOver(const wire::Model& model, const Catalog& catalog) {
   wire::Model carried = model;
   carried.clear_depths();
   carried.clear_scorers();
-  for (const Depth& depth : catalog.depths()) carried.add_depths(depth.name);
+  for (const Depth& depth : catalog.depths()) carried.add_depths(OutputName(catalog, depth));
   for (const Scorer& scorer : catalog.scorers()) carried.add_scorers(scorer.name);
   const auto carry = [&](wire::Model::Head& head) {
     if (!same_baseline) head.clear_gain();

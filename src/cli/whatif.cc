@@ -54,9 +54,12 @@ absl::StatusOr<whatif::Subject> ReadSubject(const Flags& flags) {
   return whatif::FromLog(*std::move(log), std::move(scenario), FromSeconds(flags.duration));
 }
 
-bool IsDecisionLog(const std::string& file) {
+// A policy goes only with a decision log, so then a faulty log is not taken for another kind of input.
+bool IsDecisionLog(const Flags& flags) {
+  if (std::filesystem::is_regular_file(flags.fleet) && LoadPolicyFile(flags.fleet).ok()) return true;
+  if (!std::filesystem::is_regular_file(flags.input)) return false;
   std::string line;
-  std::getline(std::ifstream(file) >> std::ws, line);
+  std::getline(std::ifstream(flags.input) >> std::ws, line);
   return absl::StartsWith(absl::StripPrefix(line, "\xEF\xBB\xBF"), "{");
 }
 
@@ -74,8 +77,7 @@ absl::Status RunOnDecisions(const Flags& flags) {
 }
 
 absl::Status Run(const Flags& flags) {
-  if (std::filesystem::is_regular_file(flags.input) && IsDecisionLog(flags.input))
-    return RunOnDecisions(flags);
+  if (IsDecisionLog(flags)) return RunOnDecisions(flags);
   // CLI11's ranges let NaN through.
   if (std::isnan(flags.duration)) return absl::InvalidArgumentError("--duration takes a number");
   for (const std::string& input : {flags.input, flags.fleet}) {

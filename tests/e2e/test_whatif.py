@@ -52,7 +52,25 @@ def test_under_a_cap_no_host_is_worth_buying(tmp_path):
     assert all(it["worth"] < 5 for it in result["purchases"])
 
 
+def test_a_refused_request_counts_once_however_often_it_was_tried(tmp_path):
+    refusal = {"refused": "over_hard_limit", "depth": "", "host": ""}
+    log = decisions(retry=False) + 3 * decisions(retry=False, **refusal) + 2 * decisions(retry=True, **refusal)
+    result = json.loads(whatif(tmp_path, log, "--json", "--hosts", "cpu:1.5").stdout)
+    assert [case["refused_share"] for case in result["cases"]] == pytest.approx([0.5, 0.25], abs=0.01)
+    assert "2000 refusals by an earlier release" in whatif(tmp_path, decisions() + decisions(**refusal)).stdout
+
+
+def test_a_products_holdout_adds_to_no_other_products_traffic(tmp_path):
+    policy = POLICY.replace("cpu = 2, gpu = 1", "cpu = 20, gpu = 20")
+    policy += "[products.feed]" + POLICY.split("[products.ads]")[1]
+    log = decisions() + decisions(product="feed", value=0) + 2 * decisions(product="feed", holdout=True)
+    result = json.loads(whatif(tmp_path, log, "--json", policy=policy).stdout)
+    assert result["cases"][0]["worth"] == pytest.approx(1000, rel=0.02)
+
+
 @pytest.mark.parametrize("log, flags, cause", [
+    ("", [], "log has 0 usable decisions"),
+    (decisions()[20:], [], "log:1: not a line"),
     (decisions(value="dear"), [], "log:1: not a line"),
     (decisions(product="feed"), [], "2000 lines name a product"),
     (decisions(), ["--hosts", "gen3:2"], "[CLASS:]FACTOR"),

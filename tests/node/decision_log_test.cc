@@ -23,6 +23,7 @@ TEST(DecisionLog, KeepsTheNewestAsJsonWithinItsBound) {
   answer.mutable_measured()->set_baseline_quality(0.5);
   answer.mutable_explanation()->set_stop(v1::Explanation::PRICE);
   answer.mutable_explanation()->add_steps()->set_depth("400_none");
+  work.set_retry(true);
   work.add_gain(0);
   work.add_gain(0.25);
   auto log = DecisionLog::Open(folder / "d.jsonl", kBound).value();
@@ -41,6 +42,7 @@ TEST(DecisionLog, KeepsTheNewestAsJsonWithinItsBound) {
   EXPECT_EQ(last["surface"], work.request().surface());
   EXPECT_EQ(last["estimated_gain"]["400_none"], 0.25);
   EXPECT_EQ(last["baseline_quality"], 0.5);
+  EXPECT_EQ(last["retry"], true);
   EXPECT_EQ(last["stop"], "price");
   EXPECT_EQ(last["next_step"]["depth"], "400_none");
   EXPECT_FALSE(DecisionLog::Open(folder / "d.jsonl" / "below", kBound).ok());

@@ -32,6 +32,8 @@ struct Decisions {
   struct Product {
     PipelinePtr pipeline;
     std::vector<Request> requests{};
+    // The requests a second that these together stand for.
+    double rate = 0;
     // By class: the scorers that it was seen to run.
     std::vector<ScorerSet> held{};
     std::set<Handoff> handoffs{};
@@ -39,8 +41,6 @@ struct Decisions {
 
   wire::Policy policy;
   std::vector<Product> products{};
-  // The requests a second that each of these stands for.
-  double rate = 0;
   std::vector<std::string> assumptions{};
 };
 

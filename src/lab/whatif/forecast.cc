@@ -51,7 +51,7 @@ class Program {
       const size_t buyers = std::min(count, kMostBuyers / decisions.products.size());
       for (size_t at = 0; at < buyers; ++at) {
         const Decisions::Request& request = product.requests[at * count / buyers];
-        const double weight = decisions.rate * static_cast<double>(count) / static_cast<double>(buyers);
+        const double weight = product.rate / static_cast<double>(buyers);
         AddBuyer(product, request, weight);
         scale_ += weight * request.value * std::ranges::max(request.gain);
         rate += weight;

@@ -296,6 +296,8 @@ void Orders::OnCancel(Time now, Peer& gateway, uint64_t id) {
 void Orders::Withdraw(Time now, Peer& gateway, uint64_t id) {
   auto& order = static_cast<Order&>(*dispatcher_.requests().Find(id));
   if (!order.replied) gateway.pulser.Paid();
+  // A warning counts as a refusal only now that no answer can follow it.
+  if (order.replied && !order.answered()) books_.OnRefusal(order, order.reason);
   if (books_.OnCancel(now, order) && !order.attempts.empty()) {
     const Match& match = order.trade.match;
     roster_.Refund(now, order.attempts.back().link, order.attempts.back().number, match.cost,
@@ -410,8 +412,10 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
   const bool had_no_room = !still_trying && !order.attempts.empty() && !order.answered() &&
                            product != nullptr && queues_.AtLimit(*product);
   if (had_no_room && dispatcher_.IsShort(order) && !order.may_bounce) queues_.OnTurnedAway(now, *product);
-  if (!order.replied) books_.OnRefusal(order, order.reason);
-  if (!still_trying && !order.answered()) books_.OnUnanswered(now, order, roster_.views());
+  if (!still_trying && !order.answered()) {
+    books_.OnRefusal(order, order.reason);
+    books_.OnUnanswered(now, order, roster_.views());
+  }
   wire::Message message;
   message.mutable_reply()->set_provisional(still_trying);
   message.mutable_reply()->set_casualties(order.own_casualties + order.twins_casualties);

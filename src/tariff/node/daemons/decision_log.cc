@@ -97,6 +97,7 @@ void DecisionLog::Write(const Decision& decision) {
                                  {"version", answer.version()},
                                  {"price", answer.price()},
                                  {"explored", study.has_explored_depth()},
+                                 {"retry", decision.work.retry()},
                                  {"blind", decision.work.blind()}};
   if (!request.traceparent().empty()) line["traceparent"] = request.traceparent();
   if (answer.has_quality()) line["quality"] = answer.quality();

@@ -83,7 +83,7 @@ def test_the_stores_members_change_only_by_the_manuals_steps(own, _servers):
 def test_no_upgrade_takes_hosts_from_an_autoscaled_class(own, _servers):
     with empty_cluster(own) as cluster:
         # Only the counts matter, so no pod is admitted.
-        values = {"region": "east", "image": "tariff", "store": {"replicas": 0, "otherMembers": ["store:7400"]}}
+        values = {"region": "east", "image": "tariff", "store": {"replicas": 0, "otherMembers": ["a:7400"]}}
         absent = {"pod": {"serviceAccountName": "absent"}}
         values |= {role: absent for role in ("coordinator", "matcher", "gateway")}
         autoscaled = {"autoscaling": {"minReplicas": 4, "maxReplicas": 12, "laneCostPerHour": 1}}
@@ -91,8 +91,10 @@ def test_no_upgrade_takes_hosts_from_an_autoscaled_class(own, _servers):
         for release, server_side in (("patched", "false"), ("applied", "true")):
             def hosts_after(hosts):
                 (own.folder / "east.yaml").write_text(json.dumps(values | {"hosts": {"a": absent | hosts}}))
-                cluster.sh(f"helm upgrade -i {release} deploy/helm/tariff -f east.yaml --server-side={server_side}")
-                return int(cluster.sh(f"kubectl get deployment {release}-host-a -o jsonpath={{.spec.replicas}}"))
+                cluster.sh(f"helm upgrade --install {release} deploy/helm/tariff -f east.yaml "
+                           f"--server-side={server_side}")
+                deployment = json.loads(cluster.sh(f"kubectl get deployment {release}-host-a -o json"))
+                return deployment["spec"]["replicas"]
 
             assert [hosts_after(it) for it in ({"replicas": 6}, autoscaled, autoscaled)] == [6, 6, 6]
             # As the autoscaler does it.

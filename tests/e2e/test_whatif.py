@@ -54,10 +54,12 @@ def test_under_a_cap_no_host_is_worth_buying(tmp_path):
 
 def test_a_refused_request_counts_once_however_often_it_was_tried(tmp_path):
     refusal = {"refused": "over_hard_limit", "depth": "", "host": ""}
-    log = decisions(retry=False) + 3 * decisions(retry=False, **refusal) + 2 * decisions(retry=True, **refusal)
+    log = decisions(retry=False) + 3 * decisions(retry=False, **refusal)
+    log += 2 * decisions(retry=True, **refusal)
     result = json.loads(whatif(tmp_path, log, "--json", "--hosts", "cpu:1.5").stdout)
     assert [case["refused_share"] for case in result["cases"]] == pytest.approx([0.5, 0.25], abs=0.01)
-    assert "2000 refusals by an earlier release" in whatif(tmp_path, decisions() + decisions(**refusal)).stdout
+    unmarked = decisions() + decisions(**refusal)
+    assert "2000 refusals by an earlier release" in whatif(tmp_path, unmarked).stdout
 
 
 def test_a_products_holdout_adds_to_no_other_products_traffic(tmp_path):

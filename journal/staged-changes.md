@@ -80,8 +80,7 @@ That leaves out the tests that are inlined. We did not time whole processes agai
 
 ## What remains open
 
-- A candidate that overstates its qualities takes compute from the rest, and so fares better than it will once all users have it. The report shows the cost, but no limit applies to that.
 - A coordinator that restarts loses its sums, so a trial of weeks is as long as the asked coordinator's life. The figures at the end are stored.
-- Gateways count a repeated report of an outcome again, and have no fence for absurd outcomes. One of those widens the interval for the rest of the step.
+- An outcome that is reported to two gateways counts at both.
 - Where a trial's model is reached only by handoffs, 72% of its users got it in the first 3 s, and 94% afterwards, on one seed. We did not find out why the rest missed it.
 - Only one fleet was swept. Accelerators with shared calls, and hundreds of gateways, are untried.

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
+#include "tariff/stage/users.h"
+
 namespace tariff {
 namespace {
 
@@ -142,16 +146,75 @@ class OneLink : public testing::Test {
   std::optional<v1::RankResponse> response_;
 };
 
-TEST_F(OneLink, AProductsLongestWaitIsTheDeadlineThatItsLastResponseStated) {
-  for (const Duration stated : {60ms, 0ms}) {
-    v1::RankResponse response;
-    response.set_tag(Ask(180ms));
-    response.mutable_answer();
-    response.set_product_deadline_us(stated.count());
+v1::RankResponse ServingPulse() {
+  v1::RankResponse response;
+  response.mutable_pulse()->set_serving(true);
+  response.mutable_pulse()->set_deadline_us(180'000);
+  return response;
+}
+
+TEST_F(OneLink, AProductsLongestWaitFollowsThePulsesThoughNoRequestIsSent) {
+  v1::RankRequest other;
+  other.set_product("other");
+  for (const Duration stated : {60ms, 1ms, 90ms, 0ms}) {
+    v1::RankResponse response = ServingPulse();
+    v1::Deadlines& told = *response.mutable_pulse()->mutable_deadlines();
+    if (stated > 0ms) {
+      told.add_products()->set_name("default");
+      told.mutable_products(0)->set_deadline_us(stated.count());
+    }
     Hear(response);
-    EXPECT_EQ(caller_->LongestWait(""), stated > 0ms ? stated : 180ms);
-    EXPECT_EQ(caller_->LongestWait("other"), 180ms);
+    Hear(ServingPulse());
+    EXPECT_EQ(caller_->LongestWait({}), stated > 0ms ? stated : 180ms);
+    EXPECT_EQ(caller_->LongestWait(other), 180ms);
   }
+}
+
+TEST_F(OneLink, EachSideOfAStagedChangeHasItsOwnDeadline) {
+  v1::RankResponse response = ServingPulse();
+  v1::Deadlines::Product& told = *response.mutable_pulse()->mutable_deadlines()->add_products();
+  told.set_name("default");
+  told.set_deadline_us(40'000);
+  told.set_staged_deadline_us(150'000);
+  told.set_staged_share(0.5);
+  told.set_salt(9);
+  Hear(response);
+  for (uint64_t user = 1; user <= 50; ++user) {
+    v1::RankRequest request;
+    request.set_user_id(user);
+    EXPECT_EQ(caller_->LongestWait(request), (UserDraw{9, 0.5}.Has(user) ? 150ms : 40ms));
+  }
+  for (int anonymous = 0; anonymous < 5; ++anonymous) {
+    const Duration longest = caller_->LongestWait({});
+    Ask(1s);
+    EXPECT_NEAR(Millis(longest - Await()), 5, 4);
+  }
+}
+
+TEST_F(OneLink, OnlyTheKindThatAGatewayNamesIsKeptBack) {
+  v1::RankResponse response = ServingPulse();
+  response.mutable_pulse()->set_shed_share(0.5);
+  v1::ShedShares::Kind& kind = *response.mutable_pulse()->mutable_shed_shares()->add_kinds();
+  kind.set_surface("bulk");
+  kind.set_share(0.5);
+  Hear(response);
+  std::map<std::string, int> kept_back;
+  uint64_t sent = 0;
+  for (int turn = 0; turn < 200; ++turn) {
+    v1::RankRequest request;
+    request.set_surface(turn % 10 == 0 ? "feed" : "bulk");
+    request.set_value(turn % 10 == 0 ? 1 : 1000);
+    response_.reset();
+    v1::RankResponse answer;
+    answer.mutable_answer();
+    answer.set_tag(caller_->Rank(now_, request, now_ + 180ms,
+                                 [this](Time, v1::RankResponse&& got) { response_ = got; }));
+    kept_back[request.surface()] += response_ ? 1 : 0;
+    answer.set_received(sent += response_ ? 0 : 1);
+    Hear(answer);
+  }
+  EXPECT_EQ(kept_back["feed"], 0);
+  EXPECT_NEAR(kept_back["bulk"], 90, 5);
 }
 
 TEST_F(OneLink, ARequestHasTheLeastOfItsTimeoutItsTimeLeftAndThePolicysDeadline) {

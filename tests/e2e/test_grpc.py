@@ -194,6 +194,14 @@ def test_reflection_shows_the_public_api_alone(api, protos, version):
     assert hidden.error_response.error_code == Code.NOT_FOUND.value[0]
 
 
+def test_reflection_answers_for_a_symbol_of_very_many_parts(api, protos):
+    call = api.channel.stream_stream("/grpc.reflection.v1.ServerReflection/ServerReflectionInfo",
+                                     serialize, protos.reflection.ServerReflectionResponse.FromString)
+    ask = protos.reflection.ServerReflectionRequest(file_containing_symbol="a." * 500_000)
+    [response] = call(iter([ask]), timeout=30)
+    assert response.error_response.error_code == Code.NOT_FOUND.value[0]
+
+
 def test_with_tls_only_clients_and_operators_get_in(protos, fleet):
     node = start_gateway(fleet, 12000, "--tls")
 
@@ -234,6 +242,20 @@ def test_calls_that_expired_during_a_pause_are_refused_and_later_ones_answered(a
         node.send_signal(signal.SIGCONT)
     assert all(call.result(timeout=30).HasField("refusal") for call in calls)
     assert api.rank(api.request(), timeout=30).HasField("answer")
+
+
+def test_the_proxy_gives_a_report_its_own_time(protos, fleet):
+    node = start_proxy(fleet, 12110)
+    api = Api(protos, node.address)
+    wait_for(lambda: api.rank(api.request(), timeout=30).HasField("answer"))
+    node.send_signal(signal.SIGSTOP)
+    try:
+        call = api.rank.future(api.request(report={"outcomes": [{"receipt": b"x"}]}), timeout=30)
+        time.sleep(2.5)  # over the policy's deadline
+    finally:
+        node.send_signal(signal.SIGCONT)
+    assert call.result().reported.rejected == 1
+    node.stop()
 
 
 def test_a_large_payload_reaches_the_ranker_as_it_was_sent(api):

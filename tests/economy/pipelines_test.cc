@@ -111,5 +111,25 @@ TEST(Inventory, NamesWhatItCannotRead) {
               HasSubstr("4096"));
 }
 
+TEST(Pipelines, TellDefaultFromAProductThatIsNamedLikeItsFirstScorer) {
+  wire::Policy policy;
+  ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(R"(
+    deadline_ms: 180
+    scorers { name: "light" item_cost_us: 1 }
+    scorers { name: "medium" item_cost_us: 5 }
+    depths { name: "base" stages { scorer: "light" items: 200 } }
+    products {
+      name: "light"
+      scorers { name: "medium" item_cost_us: 5 }
+      depths { name: "base" stages { scorer: "medium" items: 200 } }
+    })",
+                                                            &policy));
+  const Pipelines alike(policy, nullptr);
+  for (const PipelinePtr& pipeline : alike.all()) EXPECT_EQ(alike.WithLayout(pipeline->id()), pipeline);
+  // A node that has seen that version and one that has not must agree on the next.
+  policy.mutable_depths(0)->set_name("renamed");
+  EXPECT_EQ(Pipelines(policy, &alike).Named("light")->id(), Pipelines(policy, nullptr).Named("light")->id());
+}
+
 }  // namespace
 }  // namespace tariff

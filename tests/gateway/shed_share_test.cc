@@ -65,5 +65,17 @@ TEST_F(Shedding, ACallerKeepsBackNoLowValueThatItsSurfaceMakesHigh) {
   EXPECT_NEAR(AfterAPing(LinkId{2}), 0.5, 0.02);
 }
 
+TEST(ShedShare, AFloodOfOneKindHasNoOtherKindKeptBack) {
+  ShedShare share;
+  v1::RankRequest request;
+  request.set_surface("feed");
+  share.Add(kNow, request, 0.9);
+  request.set_surface("bulk");
+  for (int flood = 0; flood < 500; ++flood) share.Add(kNow, request, 0.1);
+  const v1::ShedShares told = share.ByKind(kNow, 0.25).value_or(v1::ShedShares());
+  ASSERT_EQ(told.kinds_size(), 1);
+  EXPECT_EQ(told.kinds(0).surface(), "bulk");
+}
+
 }  // namespace
 }  // namespace tariff

@@ -28,6 +28,8 @@ struct Traffic {
   float lanes_at_start = kLanes;
   // This often, a baseline takes 700 ms more.
   int stall_every_ms = 0;
+  // The policy also has a product of a minute.
+  bool slow_product = false;
 };
 
 struct Served {
@@ -39,6 +41,12 @@ Served Serve(const Traffic& traffic) {
   wire::Policy policy = LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value();
   const std::string tenant = "surface/ads";
   (*policy.mutable_shares())[tenant] = traffic.share;
+  if (traffic.slow_product) {
+    wire::Policy::Product& quick = *policy.add_products() = TopLevelProduct(policy);
+    quick.set_name("quick");
+    quick.set_deadline_ms(policy.deadline_ms());
+    policy.set_deadline_ms(60'000);
+  }
   const SnapshotPtr snapshot = Snapshot::Make(FirstState(policy)).value();
   std::array<TenantShares, 2> seats;
   Random random(1);
@@ -131,6 +139,14 @@ TEST(TenantShares, AMomentWithFewHostsCostsNoDepthAfterwards) {
     EXPECT_EQ(served.refused, 0);
     EXPECT_GT(served.lanes, 0.95 * Serve({.requests_a_second = 10}).lanes) << lanes;
   }
+}
+
+TEST(TenantShares, AnIdleProductWithALongDeadlineChangesNothing) {
+  const Served without = Serve({.requests_a_second = 900});
+  const Served beside = Serve({.requests_a_second = 900, .slow_product = true});
+  EXPECT_GT(without.refused, 0.3);
+  EXPECT_EQ(beside.refused, without.refused);
+  EXPECT_EQ(beside.lanes, without.lanes);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <random>
 #include <thread>
 
@@ -73,6 +74,34 @@ TEST(Spares, MayBeAskedForAfterTheirThreadHasFreedThem) {
     thread_local const Last last;
     use();
   }).join();
+}
+
+// By reflection, so that a field which is added later is tried too.
+template <class Part>
+void ExpectNoFieldToKeepMuchRoom(const std::function<Part*(wire::Message&)>& part_of,
+                                 const std::function<size_t()>& spare_bytes) {
+  using Field = google::protobuf::FieldDescriptor;
+  for (int index = 0; index < Part::descriptor()->field_count(); ++index) {
+    const Field* field = Part::descriptor()->field(index);
+    wire::Message message;
+    Part* part = part_of(message);
+    const google::protobuf::Reflection& fields = *Part::GetReflection();
+    if (field->cpp_type() == Field::CPPTYPE_STRING) fields.SetString(part, field, std::string(400'000, 'x'));
+    for (int item = 0; field->is_repeated() && item < 100'000; ++item) {
+      if (field->cpp_type() == Field::CPPTYPE_FLOAT) fields.AddFloat(part, field, 0);
+      if (field->cpp_type() == Field::CPPTYPE_DOUBLE) fields.AddDouble(part, field, 0);
+      if (field->cpp_type() == Field::CPPTYPE_UINT64) fields.AddUInt64(part, field, 0);
+    }
+    Recycle(message);
+    EXPECT_LT(spare_bytes(), 100'000U) << field->full_name();
+  }
+}
+
+TEST(Spares, KeepNoLongFieldOfAnyKind) {
+  ExpectNoFieldToKeepMuchRoom<v1::RankRequest>(&wire::Message::mutable_call,
+                                               [] { return SpareRequest()->SpaceUsedLong(); });
+  ExpectNoFieldToKeepMuchRoom<wire::Work>(&wire::Message::mutable_work,
+                                          [] { return SpareWork()->SpaceUsedLong(); });
 }
 
 }  // namespace

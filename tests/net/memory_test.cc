@@ -64,6 +64,24 @@ class MemoryTest : public NetTest {
   size_t most_buffered_ = 0;
 };
 
+TEST_F(MemoryTest, HeldAnswersShareTheCapAndLeaveRoomForRequests) {
+  std::vector<Charge> held;
+  gateway_.on_message = [&](LinkId link, const wire::Message& message) {
+    while (held.size() < 1000) {
+      std::optional<Charge> charge = gateway_.board.ChargeFor(link, 1 << 20);
+      if (!charge) break;
+      held.push_back(*std::move(charge));
+    }
+    gateway_.board.Send(link, Answer(message.call()));
+  };
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_TRUE(IsAnswered(10));
+    EXPECT_EQ(held.size(), (kQuarter >> 20) / 2 - 1);
+    EXPECT_TRUE(IsAnswered(200'000));
+    held.clear();
+  }
+}
+
 TEST_F(MemoryTest, UnfinishedUploadsOnManyConnectionsShareOneCap) {
   std::string uploads = kPreface;
   for (int stream = 1; stream < 40; stream += 2)

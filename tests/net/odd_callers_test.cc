@@ -164,6 +164,17 @@ TEST_F(OddCaller, IsRejectedUnparsedForAHeapOfTinyPartsButNotForAFullReport) {
   EXPECT_THAT(call->last.error(), testing::HasSubstr("far more"));
 }
 
+TEST_F(OddCaller, MayFillItsMessageWithShortStringsOfCandidates) {
+  const auto connection = GrpcConnection::Dial(loop_, front_->address(), {});
+  const auto call = Start(*connection, kRankStreamMethod);
+  v1::RankRequest request = Request(1);
+  v1::Values& tags = (*request.mutable_candidates()->mutable_features())["tags"];
+  for (int tag = 0; tag < 250'000; ++tag) tags.add_strings("a");
+  call->Write(request);
+  ASSERT_TRUE(RunUntil([&] { return !gateway_.messages.empty() || call->responses > 0; }));
+  EXPECT_EQ(call->last.error(), "");
+}
+
 TEST_F(OddCaller, ThatUploadsSlowlyIsRefusedByThePolicysDeadlineUnlessItReports) {
   gateway_.longest_request = 50ms;
   v1::RankRequest large;

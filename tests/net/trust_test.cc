@@ -1,4 +1,5 @@
 #include <openssl/pem.h>
+#include <future>
 
 #include <fstream>
 
@@ -76,6 +77,18 @@ TEST_F(TrustTest, RevokingEndsThatKeysLinksAndKeepsItOut) {
   EXPECT_THAT(Dial(stolen)->ended, testing::Optional(HasSubstr("revoked")));
   EXPECT_THAT(Tls::Load(folder_, "client").status().ToString(), HasSubstr("revoked"));
   EXPECT_FALSE(honest->ended);
+}
+
+TEST_F(TrustTest, RevocationsThatAreMadeAtOnceAllHold) {
+  const std::vector<std::string> roles = {"host", "client", "router", "coordinator", "operator"};
+  std::vector<std::future<absl::Status>> commands;
+  commands.reserve(roles.size());
+  for (const std::string& role : roles)
+    commands.push_back(
+        std::async(std::launch::async, [&, role] { return Revoke(folder_, folder_ / (role + ".crt")); }));
+  for (auto& command : commands) EXPECT_EQ(command.get(), absl::OkStatus());
+  for (const std::string& role : roles)
+    EXPECT_THAT(Tls::Load(folder_, role).status().ToString(), HasSubstr("revoked")) << role;
 }
 
 TEST_F(TrustTest, ADiallerEndsItsLinkToARevokedKey) {

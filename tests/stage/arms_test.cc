@@ -1,4 +1,6 @@
 #include "stage/staged_policy.h"
+#include "tariff/economy/estimate.h"
+#include "tariff/economy/forced_depth.h"
 #include "tariff/gateway/estimator.h"
 #include "tariff/mesh/layouts.h"
 
@@ -16,6 +18,7 @@ class Arms : public StagedPolicy {
     work.mutable_request()->set_value(1);
     if (estimate != nullptr) *work.mutable_request()->mutable_estimate() = *estimate;
     work.mutable_study()->set_candidate(candidate);
+    work.mutable_study()->set_step(1);
     EXPECT_TRUE(estimator_.Estimate(work).ok());
     return work;
   }
@@ -31,7 +34,7 @@ TEST_F(Arms, ADepthWithOtherStagesKeepsItsNameForCallers) {
   const wire::Work work = Estimate(true, &estimate);
   EXPECT_THAT(work.gain(), ElementsAre(0, 0, 3));
   v1::Answer answer;
-  answer.set_depth("deep~new");
+  answer.set_depth("deep");
   estimator_.OnAnswer(work, answer);
   EXPECT_EQ(answer.depth(), "deep");
   EXPECT_TRUE(answer.staged());
@@ -55,6 +58,20 @@ TEST_F(Arms, WorkFromAGatewayThatLagsCannotBuyTheCandidatesModel) {
   ASSERT_EQ(Make(Stage({})), "");
   Layouts().PipelineFor(snapshot_->pipelines(), work);
   EXPECT_THAT(work.gain(), ElementsAre(0, 0));
+}
+
+TEST_F(Arms, AHoldoutsBidIsNotItsWorthAndItsDepthIsForced) {
+  ASSERT_EQ(Make(Apply({{"[classes.gen2]",
+                         "[learning]\nholdout = { share = 0.5, depth = 'deep' }\n[classes.gen2]"}})),
+            "");
+  int held_out = 0;
+  for (int request = 0; request < 40; ++request) {
+    const wire::Work work = Estimate(false);
+    held_out += work.study().holdout() ? 1 : 0;
+    EXPECT_EQ(TrueWorth(work, 1), 1);
+    EXPECT_EQ(AssignedDepth(*snapshot_->pipelines().Named(""), work) == 1, work.study().holdout());
+  }
+  EXPECT_GT(held_out, 10);
 }
 
 }  // namespace

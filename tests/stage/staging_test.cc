@@ -190,5 +190,29 @@ TEST(ModelTrial, WithoutItsHostItsUsersKeepOtherDepthsUntilItIsRolledBack) {
   EXPECT_EQ(fleet.Unanswered(), 0);
 }
 
+TEST(ModelTrial, NeitherItsDepthNorTheOthersPinGoesByPrice) {
+  std::map<bool, double> answers;
+  std::map<bool, double> kept;
+  sim::Options options;
+  options.edit_policy = [](wire::Policy& policy) {
+    policy.set_pinned_depth("400_none");
+    policy.set_shadow(true);
+    policy.add_price_floors()->set_price(1e9);
+  };
+  options.on_response = [&](const Request& request, Duration, const v1::RankResponse& response) {
+    if (request.due < 8s) return;
+    const v1::Answer& answer = response.answer();
+    const bool right = answer.staged() ? answer.depth() == "800_large"
+                                       : answer.depth() == "400_none" && !answer.shadow_depth().empty();
+    ++answers[answer.staged()];
+    kept[answer.staged()] += right ? 1 : 0;
+  };
+  StagedFleet fleet(Script(16s, kOneHolder), options);
+  fleet.Stage(SetDisabled({"large"}, false), StagedFleet::Terms(10, "800_large"));
+  fleet.Finish();
+  EXPECT_GT(kept[true] / answers[true], 0.95);
+  EXPECT_GT(kept[false] / answers[false], 0.99);
+}
+
 }  // namespace
 }  // namespace tariff::lab

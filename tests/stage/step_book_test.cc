@@ -71,5 +71,54 @@ TEST(StepBook, CopiesAndMalformedReportsAddNothing) {
   EXPECT_EQ(book.Findings(terms).candidate_requests() + book.Findings(terms).rest_requests(), 200U);
 }
 
+// One request in 200 is worth 200 times the others. The candidate keeps `kept` of those requests' worth.
+ArmSums WithRareValues(Random& random, ArmSums sums, double kept) {
+  for (int request = 0; request < 1000; ++request) {
+    const bool candidate = random.Uniform() < 0.05;
+    const uint32_t bucket = BucketOfUser(0, random);
+    const double value = random.Uniform() < 0.005 ? 200 : 1;
+    sums.Of(candidate, ArmSums::kRefusals).Add(bucket, 0);
+    sums.Of(candidate, ArmSums::kPossibleWorth).Add(bucket, value);
+    sums.Of(candidate, ArmSums::kWorth).Add(bucket, candidate && value > 1 ? kept * value : value);
+  }
+  return sums;
+}
+
+TEST(StepBook, RareValuableRequestsNeitherRollBackAHarmlessChangeNorHideAHarmfulOne) {
+  const wire::Rollout::Limits limits = DefaultTerms(180, false).limits();
+  for (const double kept : {1.0, 0.2}) {
+    int rolled_back = 0;
+    int promoted = 0;
+    for (int run = 0; run < 100; ++run) {
+      Random random(Random::Mix(run));
+      ArmSums sums;
+      for (int look = 0; look < 200 && rolled_back + promoted <= run; ++look) {
+        sums = WithRareValues(random, sums, kept);
+        if (!FindHarm(Compare(sums, 0.01), limits).empty()) {
+          ++rolled_back;
+        } else if (FindDoubt(Compare(sums, 0.05), limits).empty()) {
+          ++promoted;
+        }
+      }
+    }
+    EXPECT_GE(kept == 1 ? promoted : rolled_back, 98) << kept;
+  }
+}
+
+TEST(StepBook, WorthThatIsBoughtAboveItsPriceIsHarm) {
+  Random random(1);
+  ArmSums sums;
+  for (int request = 0; request < 10'000; ++request) {
+    const bool candidate = random.Uniform() < 0.05;
+    const uint32_t bucket = BucketOfUser(0, random);
+    const double worth = random.Uniform() * (candidate ? 1.2 : 1);
+    sums.Of(candidate, ArmSums::kRefusals).Add(bucket, 0);
+    sums.Of(candidate, ArmSums::kWorth).Add(bucket, worth);
+    sums.Of(candidate, ArmSums::kNetWorth).Add(bucket, worth - (candidate ? 0.5 : 0.2));
+  }
+  EXPECT_THAT(FindHarm(Compare(sums, 0.01), DefaultTerms(180, false).limits()),
+              testing::HasSubstr("net worth"));
+}
+
 }  // namespace
 }  // namespace tariff

@@ -5,6 +5,7 @@
 #include "tariff/client/directory.h"
 #include "tariff/client/gateways.h"
 #include "tariff/client/hand_over.h"
+#include "tariff/client/kind_ranks.h"
 #include "tariff/client/own_refusals.h"
 #include "tariff/client/thread_links.h"
 #include "tariff/mesh/dialer.h"
@@ -35,8 +36,11 @@ struct Request : OpenRequest {
   Caller::Done done;
   // An answer or a refusal: what to say if nothing better comes in time.
   v1::RankResponse held;
-  // Of its value, from 0 to 1, once a gateway that sheds has been considered.
+  Caller::Charger charger;
+  Charge held_memory;
+  // Of its value, from 0 to 1, once a gateway that sheds has been considered: among all, and among its kind.
   std::optional<float> rank;
+  std::optional<float> rank_in_kind;
   // A gateway has refused it, or is struggling with it, so later copies are not counted.
   bool refused = false;
   // How many copies were sent before that, and whether a gateway has refused one of them.
@@ -82,8 +86,12 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   void Cancel(uint64_t request) override {
     if (OpenRequest* open = dispatcher_.requests().Find(request)) dispatcher_.Close(*open);
   }
-  Duration LongestWait(const std::string& product) const override;
-  std::optional<Duration> DeadlineOf(const std::string& product) const override;
+  void ChargeWith(uint64_t request, Charger charger) override {
+    if (OpenRequest* open = dispatcher_.requests().Find(request))
+      static_cast<Request*>(open)->charger = std::move(charger);
+  }
+  Duration LongestWait(const v1::RankRequest& request) const override;
+  std::optional<Duration> DeadlineOf(const v1::RankRequest& request) const override;
   std::optional<Duration> PolicyDeadline() const override { return policy_deadline_; }
 
  private:
@@ -117,12 +125,15 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   ThreadLinks thread_links_{network_, gateways_};
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kRouters};
   Random keys_{0};
+  // The next request's, which draws its side if it has no user.
+  uint64_t next_key_ = 0;
   ValueRanks ranks_;
+  KindRanks kind_ranks_;
   HandOver hand_over_;
   OwnRefusals own_refusals_;
   std::optional<Duration> policy_deadline_;
-  // Only those that are shorter, by the name in the request.
-  absl::flat_hash_map<std::string, Duration> product_deadlines_;
+  // From the same gateway. Never null.
+  std::shared_ptr<const ProductDeadlines> product_deadlines_ = std::make_shared<ProductDeadlines>();
   // Of recent requests. Pings state it, since a gateway sees only what the way there has left.
   Duration shortest_timeout_ = Duration::max();
   Time shortest_at_ = kLongAgo;
@@ -137,6 +148,7 @@ void CallerRole::Start(Time now) {
   Relink(now);
   ping_at_ = now + kBeatPeriod;
   keys_ = Random(Unique(config_.seed, now));
+  next_key_ = keys_.Next();
 }
 
 void CallerRole::OnOpen(Time now, LinkId link, const Credential& /*peer*/) {
@@ -180,15 +192,15 @@ void CallerRole::Cancel(const OpenRequest& request, const Upstream& at) {
   network_.Send(at.link, std::move(message));
 }
 
-std::optional<Duration> CallerRole::DeadlineOf(const std::string& product) const {
-  const auto found = product_deadlines_.find(product);
-  return found != product_deadlines_.end() && found->second < policy_deadline_ ? found->second
-                                                                               : policy_deadline_;
+std::optional<Duration> CallerRole::DeadlineOf(const v1::RankRequest& request) const {
+  if (!policy_deadline_) return std::nullopt;
+  return std::min(*policy_deadline_,
+                  product_deadlines_->Of(request.product(), UserOf(request.user_id(), next_key_)));
 }
 
-Duration CallerRole::LongestWait(const std::string& product) const {
-  const std::optional<Duration> deadline = DeadlineOf(product);
-  if (!deadline) return Duration::max();
+Duration CallerRole::LongestWait(const v1::RankRequest& request) const {
+  const std::optional<Duration> deadline = DeadlineOf(request);
+  if (!deadline || request.has_report()) return Duration::max();
   Duration nearest = Duration::max();
   for (const auto& gateway : gateways_.all()) {
     if (gateway->clock.round_trip().known()) nearest = std::min(nearest, gateway->round_trip());
@@ -201,8 +213,7 @@ uint64_t CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done
   const Duration stated = request.has_time_left_us()
                               ? std::max(Duration(request.time_left_us()), Duration::zero())
                               : Duration::max();
-  const Duration longest = request.has_report() ? Duration::max() : LongestWait(request.product());
-  const Duration allowed = std::min({deadline - now, stated, longest});
+  const Duration allowed = std::min({deadline - now, stated, LongestWait(request)});
   deadline = now + allowed;
   auto& open = dispatcher_.Open<Request>(deadline - hand_over_.For(now, allowed));
   open.deadline = deadline;
@@ -217,7 +228,7 @@ uint64_t CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done
   request.set_tag(open.id);
   request.set_provisional(true);
   request.set_ping(false);
-  request.set_copy_key(keys_.Next());
+  request.set_copy_key(std::exchange(next_key_, keys_.Next()));
   *open.message.mutable_call() = std::move(request);
   const uint64_t id = open.id;
   if (stated == Duration::zero()) {
@@ -237,9 +248,16 @@ uint64_t CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done
 bool CallerRole::Admits(Time now, Request& request, const Gateway& gateway) {
   const bool binds = gateway.backlog.Binds(now, gateway);
   if (gateway.shed_share == 0 && !binds) return true;
-  if (!request.rank) request.rank = ranks_.Of(static_cast<float>(request.message.call().value()));
-  return *request.rank >= gateway.shed_share &&
-         (!binds || gateway.backlog.Admits(gateway, request.timeout, *request.rank));
+  const v1::RankRequest& call = request.message.call();
+  if (!request.rank) request.rank = ranks_.Of(static_cast<float>(call.value()));
+  if (binds && !gateway.backlog.Admits(gateway, request.timeout, *request.rank)) return false;
+  if (!gateway.shed_shares) return *request.rank >= gateway.shed_share;
+  for (const v1::ShedShares::Kind& kind : gateway.shed_shares->kinds()) {
+    if (kind.product() != call.product() || kind.surface() != call.surface()) continue;
+    if (!request.rank_in_kind) request.rank_in_kind = kind_ranks_.Add(call);
+    return *request.rank_in_kind >= kind.share();
+  }
+  return true;
 }
 
 // A gateway's threads mostly fail together.
@@ -341,10 +359,13 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
   gateway.NoteRoom(now, std::chrono::milliseconds(pulse.room_ms()));
   gateway.stated_lag = StatedLag(pulse.lag_ms());
   gateway.shed_share = pulse.shed_share();
+  gateway.shed_shares = pulse.has_shed_shares() ? std::optional(pulse.shed_shares()) : std::nullopt;
+  if (pulse.has_deadlines()) gateway.deadlines = std::make_shared<ProductDeadlines>(pulse.deadlines());
   if (std::exchange(gateway.threads, pulse.threads()) != pulse.threads() && !gateway.further())
     ping_at_ = now;
   if (!pulse.without_policy() && Believed(gateway)) {
     policy_deadline_ = Duration(pulse.deadline_us());
+    product_deadlines_ = gateway.deadlines;
     dispatcher_.SetDeadline(*policy_deadline_);
   }
   if ((response.tag() & kPingBit) != 0) {
@@ -368,11 +389,6 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
   const Attempt* attempt = request != nullptr ? request->On(gateway.link) : nullptr;
   if (request == nullptr && response.has_refusal()) own_refusals_.OnLateRefusal(response.tag());
   if (attempt == nullptr) return;
-  if (const std::string& product = request->message.call().product(); response.product_deadline_us() != 0) {
-    product_deadlines_[product] = Duration(response.product_deadline_us());
-  } else if (response.has_answer() || response.has_refusal()) {
-    product_deadlines_.erase(product);
-  }
   if (response.has_refusal() && attempt < request->attempts.data() + request->countable_copies)
     request->counted = true;
   if (!attempt->open()) {
@@ -393,9 +409,12 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
   request->Hold(response);
   if (!request->held.provisional()) return dispatcher_.Finish(now, *request);
   request->held.clear_provisional();
+  std::optional<Charge> memory = request->charger ? request->charger(request->held.answer()) : Charge();
   // It is handed over only if the final answer fails to come.
   if (v1::Answer& baseline = *request->held.mutable_answer(); baseline.has_explanation())
-    baseline.mutable_explanation()->set_stop(v1::Explanation::FAILURE);
+    baseline.mutable_explanation()->set_stop(memory ? v1::Explanation::FAILURE : v1::Explanation::PRESSURE);
+  if (!memory) return dispatcher_.Finish(now, *request);
+  request->held_memory = *std::move(memory);
   const Time early = request->deadline - HandOver::WithBaseline(request->timeout - gateway.way());
   if (early < request->due) dispatcher_.requests().SetDue(*request, early);
 }
@@ -431,6 +450,9 @@ void CallerRole::Finish(Time now, OpenRequest& open) {
     const v1::Refusal::Reason reason = request.held.refusal().reason();
     if (request.countable_copies == 0) {
       own_refusals_.Add(reason, 1);
+      if (const v1::RankRequest& call = request.message.call();
+          product_deadlines_->IsStaged(call.product()) && !call.has_report())
+        own_refusals_.AddStaged(call.product(), UserOf(call.user_id(), call.copy_key()));
     } else if (!request.counted) {
       own_refusals_.AddPending(request.id, reason);
     }

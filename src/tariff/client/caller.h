@@ -29,10 +29,14 @@ class Caller : public Role {
   virtual uint64_t Rank(Time now, v1::RankRequest request, Time deadline, Done done) = 0;
   // Stops a request that is still open, whose `done` is then dropped.
   virtual void Cancel(uint64_t request) = 0;
-  // The product's deadline, which runs at the gateway. A distant caller has its round trip there as well.
-  virtual Duration LongestWait(const std::string& product = {}) const = 0;
-  // The policy's, until a response has told it the product's own.
-  virtual std::optional<Duration> DeadlineOf(const std::string& product) const = 0;
+  // Has the baseline of an open request charged while it is held. If that gives nothing, it is the answer.
+  using Charger = std::function<std::optional<Charge>(const v1::Answer&)>;
+  virtual void ChargeWith(uint64_t request, Charger charger) = 0;
+  // These two are for the request that is to be ranked next. Its deadline runs at the gateway, so a distant
+  // caller has its round trip there as well.
+  virtual Duration LongestWait(const v1::RankRequest& request) const = 0;
+  // That of its product, on its side of any staged change.
+  virtual std::optional<Duration> DeadlineOf(const v1::RankRequest& request) const = 0;
   // Once a gateway has stated it.
   virtual std::optional<Duration> PolicyDeadline() const = 0;
 };

@@ -10,6 +10,7 @@
 #include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
 #include "tariff/client/backlog.h"
+#include "tariff/client/product_deadlines.h"
 #include "tariff/economy/random.h"
 #include "tariff/mesh/upstream.h"
 
@@ -21,6 +22,8 @@ class Gateways {
   struct Gateway : Upstream {
     // As in `Pulse`.
     float shed_share = 0;
+    std::optional<v1::ShedShares> shed_shares;
+    std::shared_ptr<const ProductDeadlines> deadlines = std::make_shared<ProductDeadlines>();
     bool opening = false;
     Backlog backlog;
     // When it was last pinged in its turn, and what `sent` was then.

@@ -11,6 +11,14 @@ void OwnRefusals::Add(v1::Refusal::Reason reason, uint32_t count) {
   totals_[v1::Refusal::Reason_IsValid(reason) ? reason : v1::Refusal::REASON_UNSPECIFIED] += count;
 }
 
+void OwnRefusals::AddStaged(const std::string& product, uint64_t user) {
+  constexpr int kMostInAPing = 1000;
+  if (staged_.size() == kMostInAPing) return;
+  v1::OwnRefusals::Staged& staged = *staged_.Add();
+  staged.set_product(product);
+  staged.set_user(user);
+}
+
 void OwnRefusals::AddPending(uint64_t request, v1::Refusal::Reason reason) { pending_[request] = reason; }
 
 void OwnRefusals::SettlePending() {
@@ -23,6 +31,7 @@ void OwnRefusals::Tell(v1::RankRequest& ping) {
   v1::OwnRefusals& news = *ping.mutable_own_refusals();
   for (size_t reason = 0; reason < totals_.size(); ++reason)
     news.add_counts(static_cast<uint32_t>(std::min<uint64_t>(totals_[reason] - told_[reason], UINT32_MAX)));
+  news.mutable_staged()->Swap(&staged_);
   news.set_overdue(std::exchange(overdue_, false));
   told_ = totals_;
 }

@@ -12,6 +12,9 @@ namespace tariff {
 class OwnRefusals {
  public:
   void Add(v1::Refusal::Reason reason, uint32_t count);
+  // Beside Add, if its product has a staged deadline. No gateway would otherwise learn which side was
+  // refused.
+  void AddStaged(const std::string& product, uint64_t user);
   // For a request that is still at a gateway, which may yet refuse it and count that.
   void AddPending(uint64_t request, v1::Refusal::Reason reason);
   void OnLateRefusal(uint64_t request) { pending_.erase(request); }
@@ -29,6 +32,7 @@ class OwnRefusals {
 
   // By request, since the last round of pings.
   absl::flat_hash_map<uint64_t, v1::Refusal::Reason> pending_;
+  google::protobuf::RepeatedPtrField<v1::OwnRefusals::Staged> staged_;
   ByReason totals_{};
   // Never above `totals_`.
   ByReason told_{};

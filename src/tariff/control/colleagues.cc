@@ -53,7 +53,11 @@ const Peer* Colleagues::WayToPlanner(Time now) const {
 Election::Hearing Colleagues::Listen(Time now) const {
   Election::Hearing hearing;
   hearing.planner = HearsPlanner(now);
-  hearing.all_peers = mesh_.self().peers_size();
+  hearing.all_peers = mesh_.self().peers_size() + 1;
+  const bool hears_routers = std::ranges::any_of(mesh_.peers(), [](const Peer* peer) {
+    return peer->Is(wire::Hello::MATCHER) || peer->Is(wire::Hello::RELAY);
+  });
+  hearing.peers = hears_routers ? 1 : 0;
   for (const auto& [name, colleague] : by_name_) {
     if (now - colleague.heard_at >= kHeardWithin) continue;
     ++hearing.peers;

@@ -14,7 +14,8 @@ class Election {
   struct Hearing {
     // It has a link to the planner, which serves and reaches the store, or to a coordinator that has one.
     bool planner = false;
-    // Other coordinators: those that it hears, and all that there are.
+    // Other coordinators: those that it hears, and all that there are. The routers count as one more,
+    // since a planner that hears none of them can lease nothing.
     int peers = 0;
     int all_peers = 0;
     // How many of those that it hears are able to plan and come before it by name.

@@ -40,7 +40,9 @@ wire::Policy::Product TopLevelProduct(const wire::Policy& policy) {
   return product;
 }
 
-Catalog::Catalog(const wire::Policy::Product& product) : product_(product.name()) {
+Catalog::Catalog(const wire::Policy::Product& product, bool apart) : product_(product.name()) {
+  // No name is empty, so no other layout begins so.
+  if (apart) Absorb(layout_, "");
   // Callers keep receipts across upgrades, and those of `default` have never had its name.
   if (product_ != kDefaultProduct) Absorb(layout_, product_);
   for (const auto& scorer : product.scorers()) {

@@ -54,8 +54,8 @@ struct Depth {
 // The scorers and depths of one product, numbered for the request path.
 class Catalog {
  public:
-  // Either has passed validation.
-  explicit Catalog(const wire::Policy::Product& product);
+  // Either has passed validation. One that is set `apart` has another layout than it would otherwise.
+  explicit Catalog(const wire::Policy::Product& product, bool apart = false);
   explicit Catalog(const wire::Policy& policy) : Catalog(TopLevelProduct(policy)) {}
 
   const std::string& product() const { return product_; }

@@ -35,6 +35,12 @@ void KeepToArm(const Pipeline& pipeline, wire::Work& work) {
   OfferOnly(catalog, offered, work);
 }
 
+float TrueWorth(const wire::Work& work, int depth) {
+  const auto& kept = work.study().true_worth();
+  if (!kept.empty()) return depth < kept.size() ? kept[depth] : 0;
+  return depth < work.gain_size() ? work.value() * work.gain(depth) : 0;
+}
+
 void Conform(const Catalog& catalog, wire::Work& work) {
   if (!(work.value() >= 0 && work.value() <= 2 * kMaxValue)) work.set_value(0);
   bool sound = work.layout() == catalog.layout() && work.gain_size() == catalog.depth_count() &&

@@ -26,4 +26,7 @@ void KeepToArm(const Pipeline& pipeline, wire::Work& work);
 // bounds.
 void Conform(const Catalog& catalog, wire::Work& work);
 
+// What an answer at that depth is worth to its caller, whatever an experiment has bid for it.
+float TrueWorth(const wire::Work& work, int depth);
+
 }  // namespace tariff

@@ -43,14 +43,16 @@ ProductId IdOfProduct(std::string_view name) {
   return ProductId{hash};
 }
 
-Pipeline::Pipeline(const std::shared_ptr<const wire::Policy::Product>& table, const wire::Policy& fleet)
-    : Pipeline(table, JointTable(*table), fleet) {}
+Pipeline::Pipeline(const std::shared_ptr<const wire::Policy::Product>& table, const wire::Policy& fleet,
+                   bool apart)
+    : Pipeline(table, JointTable(*table), fleet, apart) {}
 
 Pipeline::Pipeline(const std::shared_ptr<const wire::Policy::Product>& table,
-                   const wire::Policy::Product& joint, const wire::Policy& fleet)
+                   const wire::Policy::Product& joint, const wire::Policy& fleet, bool apart)
     : table_(table),
+      apart_(apart),
       product_(IdOfProduct(table_->name())),
-      catalog_(joint),
+      catalog_(joint, apart),
       deadline_(DeadlineOf(*table_, fleet)),
       weight_(WeightOf(*table_, fleet)),
       pinned_depth_(catalog_.FindDepth(joint.pinned_depth())),
@@ -72,8 +74,8 @@ Pipeline::Pipeline(const wire::Policy& policy)
     : Pipeline(std::make_shared<wire::Policy::Product>(TopLevelProduct(policy)), policy) {}
 
 bool Pipeline::HoldsUnder(const wire::Policy& fleet) const {
-  return !staged() && deadline_ == DeadlineOf(*table_, fleet) && weight_ == WeightOf(*table_, fleet) &&
-         speeds_ == SpeedsOf(*table_, fleet);
+  return !staged() && !apart_ && deadline_ == DeadlineOf(*table_, fleet) &&
+         weight_ == WeightOf(*table_, fleet) && speeds_ == SpeedsOf(*table_, fleet);
 }
 
 float Pipeline::MeanSpeed(int hardware) const {

@@ -20,8 +20,9 @@ ProductId IdOfProduct(std::string_view name);
 // the one that it began under.
 class Pipeline {
  public:
-  // The policy has passed validation.
-  Pipeline(const std::shared_ptr<const wire::Policy::Product>& table, const wire::Policy& fleet);
+  // The policy has passed validation. `apart` is as in Catalog.
+  Pipeline(const std::shared_ptr<const wire::Policy::Product>& table, const wire::Policy& fleet,
+           bool apart = false);
   // That of the policy's top level.
   explicit Pipeline(const wire::Policy& policy);
 
@@ -49,6 +50,8 @@ class Pipeline {
   // Whether a rollout is under way. The catalog, deadline and pin above are then those of both arms together.
   bool staged() const { return !arms_.empty(); }
   const Arm& arm(bool candidate) const { return arms_[candidate ? 1 : 0]; }
+  // The catalog as a request on that side knows it: with its own names, and only its own depths enabled.
+  const Catalog& SeenBy(bool candidate) const { return staged() ? arm(candidate).catalog : catalog_; }
 
   // The stated speed of the policy's class at that position.
   float Speed(int hardware, int scorer) const { return speeds_[hardware * catalog_.scorer_count() + scorer]; }
@@ -57,9 +60,10 @@ class Pipeline {
 
  private:
   Pipeline(const std::shared_ptr<const wire::Policy::Product>& table, const wire::Policy::Product& joint,
-           const wire::Policy& fleet);
+           const wire::Policy& fleet, bool apart);
 
   std::shared_ptr<const wire::Policy::Product> table_;
+  bool apart_;
   ProductId product_;
   Catalog catalog_;
   Splits splits_{catalog_};

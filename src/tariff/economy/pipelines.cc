@@ -35,7 +35,13 @@ Pipelines::Pipelines(const wire::Policy& policy, std::span<const Table> listed, 
   if (!policy.depths().empty())
     all_.push_back(
         KeepOrMake(std::make_shared<wire::Policy::Product>(TopLevelProduct(policy)), policy, before));
-  for (const Table& table : listed) all_.push_back(KeepOrMake(table, policy, before));
+  for (const Table& table : listed) {
+    PipelinePtr pipeline = KeepOrMake(table, policy, before);
+    // The layout of `default` lacks its name, so a product that is named like its first scorer can match it.
+    if (!policy.depths().empty() && pipeline->id() == all_.front()->id())
+      pipeline = std::make_shared<Pipeline>(table, policy, /*apart=*/true);
+    all_.push_back(std::move(pipeline));
+  }
   std::ranges::sort(all_, {}, &Pipeline::name);
   for (const PipelinePtr& pipeline : all_) {
     by_name_[pipeline->name()] = pipeline;

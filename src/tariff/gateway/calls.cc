@@ -10,6 +10,8 @@ void Calls::Adopt(const SnapshotPtr& snapshot) {
   const RegionMoves moves(std::exchange(snapshot_, snapshot), *snapshot);
   home_ = snapshot->FindRegion(region_);
   dispatcher_.SetDeadline(snapshot->deadline());
+  if (missed_deadline_ < snapshot->pipelines().shortest_deadline() || missed_deadline_ > snapshot->deadline())
+    missed_deadline_ = snapshot->pipelines().shortest_deadline();
   standings_.Adopt(snapshot->policy());
   if (!moves.any()) return;
   moves.Carry(pressures_);
@@ -193,7 +195,7 @@ bool Calls::OnlyWaitsItsTurn(Time now, const Inquiry& call) {
   CellMap& map = cells(now);
   const CellMap::Timing time{call.due - now, dispatcher_.RhythmOf(call), map.HoldersOf(call.product)};
   const Holders::Load load = map.LoadAt(matcher, time);
-  return load.crowded && load.wait < deadline() / 2 && !map.CutOff() &&
+  return load.crowded && load.wait < call.deadline / 2 && !map.CutOff() &&
          !map.AnyRoom(time, [](const Peer& /*matcher*/) { return true; });
 }
 
@@ -207,9 +209,9 @@ void Calls::Warn(Time now, OpenRequest& request) {
   }
 }
 
-void Calls::NoteTransit(Time now, int region, Duration transit) {
+void Calls::NoteTransit(Time now, int region, Duration transit, Duration deadline) {
   Pressure& pressure = pressures_.at(region);
-  pressure.Add(now, transit, deadline());
+  pressure.Add(now, transit, deadline);
   if (pressure.Level(now) > 0) pressed_until_ = now + kWindow;
 }
 
@@ -238,7 +240,8 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   const Duration waits = Duration(reply.transit_us()) + matcher.clock.waited() - matcher.clock.detour();
   const Duration below = matcher.queueing.Of(now, waits, matcher.loss);
   const Duration transit = std::max(below, Duration::zero()) + (call != nullptr ? call->waited : Duration{});
-  if (call == nullptr || !call->answered()) NoteTransit(now, matcher.region, transit);
+  if (call == nullptr || !call->answered())
+    NoteTransit(now, matcher.region, transit, call != nullptr ? call->deadline : missed_deadline_);
   if (call == nullptr) return;
   if (reply.has_error()) return Reject(now, *call, reply.error());
   if (!reply.has_answer()) {
@@ -249,7 +252,7 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
     if (reply.short_of_cores()) starved_cells_.Note(now, matcher);
     const bool starved = reply.short_of_cores() ||
                          (full && starved_cells_.Burden(now, matcher, parts_.mesh.peers())) ||
-                         transit > deadline() / 3 || pressures_.at(matcher.region).Level(now) >= 1;
+                         transit > call->deadline / 3 || pressures_.at(matcher.region).Level(now) >= 1;
     const auto reason =
         starved && (full || stated == v1::Refusal::NO_TIME) ? v1::Refusal::OVERLOADED : stated;
     return dispatcher_.OnRefusal(now, matcher, reply.id(), reason,
@@ -258,13 +261,18 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   }
   if (dispatcher_.OnAnswer(now, matcher, reply.id(), reply.provisional()) == nullptr) return;
   wire::Message message;
-  if (!reply.provisional()) {
+  // With no memory to hold a baseline in, it is the final answer.
+  std::optional<Charge> memory =
+      reply.provisional() ? parts_.streams.ChargeFor(call->caller.stream, reply.answer()) : std::nullopt;
+  if (!memory) {
+    if (reply.provisional() && reply.answer().has_explanation())
+      reply.mutable_answer()->mutable_explanation()->set_stop(v1::Explanation::PRESSURE);
     call->lane_time = Duration(reply.lane_us());
     const wire::Work& work = call->message.work();
     call->usage->answers += 1;
     call->usage->lane_seconds += Seconds(call->lane_time);
     if (std::cmp_less(reply.depth(), work.gain_size()))
-      call->usage->worth += std::max(work.value() * work.gain(static_cast<int>(reply.depth())), 0.F);
+      call->usage->worth += std::max(TrueWorth(work, static_cast<int>(reply.depth())), 0.F);
     message.mutable_response()->set_allocated_answer(reply.release_answer());
     return Respond(now, static_cast<Inquiry&>(*dispatcher_.Close(*call)), std::move(message));
   }
@@ -274,6 +282,7 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
     Respond(now, *call, std::move(message));
   }
   call->baseline.reset(reply.release_answer());
+  call->baseline_memory = *std::move(memory);
 }
 
 void Calls::Finish(Time now, OpenRequest& request) {
@@ -291,7 +300,8 @@ void Calls::Finish(Time now, OpenRequest& request) {
   CellMap& map = cells(now);
   if (call.reason == v1::Refusal::NO_TIME && map.serving(map.HoldersOf(call.product)) == 0)
     call.reason = v1::Refusal::NO_HOST;
-  const bool starved = call.waited > deadline() / 3 || pressures_.at(map.home()).Level(now) >= 1;
+  missed_deadline_ = call.deadline;
+  const bool starved = call.waited > call.deadline / 3 || pressures_.at(map.home()).Level(now) >= 1;
   if (call.reason == v1::Refusal::NO_TIME && starved) call.reason = v1::Refusal::OVERLOADED;
   v1::Refusal& refusal = *message.mutable_response()->mutable_refusal();
   refusal.set_reason(call.reason);
@@ -323,11 +333,11 @@ void Calls::Respond(Time now, Inquiry& call, wire::Message&& message) {
     parts_.estimators.OnAnswer(call.product, call.message.work(), *response.mutable_answer(),
                                response.provisional());
   if (!response.provisional() && (!response.has_refusal() || !call.refused_before))
-    parts_.tally.OnResponse(call.product, response, now - call.arrived, deadline());
+    parts_.tally.OnResponse(call.product, response, now - call.arrived, dispatcher_.deadline());
   if (response.answer().has_explanation())
     response.mutable_answer()->mutable_explanation()->set_gateway_ms(Millis(now - call.arrived));
-  if (call.message.work().study().step() != 0 && !response.provisional())
-    parts_.estimators.OnCounted(call.product, call.message.work(), response,
+  if (call.ticket.step != 0 && !response.provisional())
+    parts_.estimators.OnCounted(call.product, call.ticket, call.message.work(), response,
                                 {now - call.arrived, call.lane_time});
   response.set_product_deadline_us(call.told_deadline.count());
   parts_.streams.Respond(now, call.caller, !call.baseline, std::move(message));

@@ -27,6 +27,9 @@ struct Inquiry : OpenRequest {
   Addressee caller;
   // 0 if the policy had none of that name when it arrived.
   ProductId product{};
+  // Its product's, on its side of any staged change.
+  Duration deadline{};
+  Split::Ticket ticket;
   // As in `RankResponse.product_deadline_us`.
   Duration told_deadline{};
   // Of its value, from 0 to 1. Only worked out under pressure.
@@ -40,6 +43,7 @@ struct Inquiry : OpenRequest {
   Usage::Sums* usage = nullptr;
   // What to say if nothing better comes in time.
   std::unique_ptr<v1::Answer> baseline;
+  Charge baseline_memory;
 };
 
 // A gateway's requests in flight. It picks each one's region and cell, and gives it exactly one final
@@ -122,9 +126,8 @@ class Calls final : private Dispatcher::Hop {
     return call.region >= 0 && dispatcher_.IsQueued(call) && pressures_.at(call.region).Level(now) >= 1;
   }
   bool MayBounceToCaller(Time now, const Inquiry& call);
-  void NoteTransit(Time now, int region, Duration transit);
+  void NoteTransit(Time now, int region, Duration transit, Duration deadline);
   void Respond(Time now, Inquiry& call, wire::Message&& message);
-  Duration deadline() const { return dispatcher_.deadline(); }
   CellMap& cells(Time now) { return parts_.cells.Refreshed(now); }
 
   Parts parts_;
@@ -138,6 +141,9 @@ class Calls final : private Dispatcher::Hop {
   std::array<Pressure, kMaxRegions> pressures_;
   std::array<Time, kMaxRegions> used_until_{};
   StarvedCells starved_cells_;
+  // Of the last request that ended unanswered. A reply that comes after its request has ended is judged by
+  // it.
+  Duration missed_deadline_{};
   Time pressed_until_ = kLongAgo;
   Time overloaded_until_ = kLongAgo;
   Time plain_until_ = kLongAgo;

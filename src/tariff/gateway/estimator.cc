@@ -7,6 +7,7 @@
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/estimate.h"
+#include "tariff/economy/forced_depth.h"
 #include "tariff/gateway/gateway.h"
 #include "tariff/learn/mean_gains.h"
 
@@ -65,7 +66,7 @@ absl::Status Check(const v1::RankRequest& request) {
 // The first by name, of those that no arm has. Empty if there is none.
 std::string UnknownName(const Pipeline& pipeline, const v1::Estimate& estimate) {
   const Catalog& catalog = pipeline.catalog();
-  const Catalog& candidate = pipeline.staged() ? pipeline.arm(true).catalog : catalog;
+  const Catalog& candidate = pipeline.SeenBy(true);
   std::vector<std::string> names;
   for (const auto& [name, quality] : estimate.quality()) {
     if (!catalog.FindDepth(name) && !candidate.FindDepth(name)) names.push_back("the depth " + Quote(name));
@@ -74,6 +75,18 @@ std::string UnknownName(const Pipeline& pipeline, const v1::Estimate& estimate) 
     if (!catalog.FindScorer(name)) names.push_back("the scorer " + Quote(name));
   }
   return names.empty() ? "" : std::ranges::min(names);
+}
+
+// A host knows only that a depth was forced or steered, and not why.
+v1::Explanation::Stop StopOf(const Pipeline& pipeline, const wire::Work& work, const v1::Answer& answer) {
+  const v1::Explanation::Stop stop = answer.explanation().stop();
+  const bool steered = stop == v1::Explanation::EXPLORED;
+  const std::optional<int> assigned = AssignedDepth(pipeline, work);
+  const bool pinned = PinnedDepth(pipeline, work).has_value();
+  if (assigned && (steered || stop == v1::Explanation::PINNED) &&
+      (!pinned || assigned == pipeline.SeenBy(work.study().candidate()).FindDepth(answer.depth())))
+    return work.study().holdout() ? v1::Explanation::HOLDOUT : v1::Explanation::TRIAL;
+  return steered && pinned ? v1::Explanation::PINNED : stop;
 }
 
 }  // namespace
@@ -100,8 +113,7 @@ void Estimator::Adopt(const SnapshotPtr& snapshot, std::string_view region) {
 
 // A name that the policy lacks draws only a warning, or else removing a depth would fail every such caller.
 absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, wire::Work& work) {
-  const Catalog& catalog =
-      pipeline_->staged() ? pipeline_->arm(work.study().candidate()).catalog : pipeline_->catalog();
+  const Catalog& catalog = pipeline_->SeenBy(work.study().candidate());
   size_t known = 0;
   for (int depth = 0; depth < catalog.depth_count(); ++depth) {
     const auto found = estimate.quality().find(catalog.depths()[depth].name);
@@ -253,20 +265,10 @@ void Estimator::AssignInArm(wire::Work& work) {
   if (stated) std::ranges::transform(own.depths(), work.mutable_gain()->begin(), &Depth::blind_gain);
   KeepToArm(*pipeline_, work);
   experiments_.Assign(observer_.guidance(), offered_ & own.enabled(), mean_value_, work);
-  const uint32_t step = work.retry() ? 0 : split_.Enrol(work.request().user_id());
-  if (step == 0) return;
   wire::Study& study = *work.mutable_study();
-  study.set_step(step);
+  if (study.step() == 0) return;
   if (!work.blind()) study.set_supplied_baseline(quality_[kBaseline]);
   study.mutable_common_gain()->Add(common.begin(), common.begin() + work.gain_size());
-}
-
-void Estimator::NameAsCandidate(std::string& depth) const {
-  const std::optional<int> found = pipeline_->staged() ? catalog().FindDepth(depth) : std::nullopt;
-  if (found && Has(pipeline_->arm(true).catalog.enabled(), *found))
-    depth = pipeline_->arm(true).catalog.depths()[*found].name;
-  // The rollout has ended meanwhile.
-  if (depth.ends_with(kCandidateSuffix)) depth.resize(depth.size() - kCandidateSuffix.size());
 }
 
 void Estimator::Repeats::Add(const google::protobuf::RepeatedField<float>& estimate) {
@@ -282,20 +284,13 @@ void Estimator::OnAnswer(const wire::Work& work, v1::Answer& answer) {
 }
 
 void Estimator::Complete(const wire::Work& work, v1::Answer& answer) {
-  if (!work.study().warning().empty()) answer.set_warning(work.study().warning());
+  if (!work.study().warning().empty())
+    answer.set_warning(
+        absl::StrCat(work.study().warning(), answer.warning().empty() ? "" : "; ", answer.warning()));
   if (answer.has_explanation()) answer.mutable_explanation()->set_product(pipeline_->name());
   observer_.Complete(work, answer);
-  const bool candidate = work.study().candidate();
-  if (pipeline_->staged() && pipeline_->arm(candidate).fixed_depth &&
-      answer.explanation().stop() == v1::Explanation::EXPLORED)
-    answer.mutable_explanation()->set_stop(pipeline_->arm(candidate).on_trial ? v1::Explanation::TRIAL
-                                                                              : v1::Explanation::PINNED);
-  if (!candidate) return;
-  answer.set_staged(true);
-  NameAsCandidate(*answer.mutable_depth());
-  if (!answer.has_explanation()) return;
-  for (v1::Explanation::Step& step : *answer.mutable_explanation()->mutable_steps())
-    NameAsCandidate(*step.mutable_depth());
+  if (answer.has_explanation()) answer.mutable_explanation()->set_stop(StopOf(*pipeline_, work, answer));
+  answer.set_staged(work.study().candidate());
 }
 
 void Estimator::OnGuidance(Time now, wire::Guidance guidance) {

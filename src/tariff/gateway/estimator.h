@@ -34,8 +34,8 @@ class Estimator {
 
   // The snapshot has its product. `region` is the gateway's.
   void Adopt(const SnapshotPtr& snapshot, std::string_view region = {});
-  // Fills in the estimate of `work.request()`. Its study says which arm it is in. An error says why the
-  // request is malformed.
+  // Fills in the estimate of `work.request()`. Its study says which arm it is in, and which step it counts
+  // for. An error says why the request is malformed.
   absl::Status Estimate(wire::Work& work, std::string_view caller = {});
   // Whether the model failed on the work that was last estimated. Without a model, or with one that leaves
   // the qualities alone, blind work is no fault.
@@ -71,9 +71,8 @@ class Estimator {
   void FillBlind(wire::Work& work) const;
   // Applies the learned model, and any experiment. A `sound` estimate that is blind has only costs.
   void Refine(wire::Work& work, float own_value, bool sound);
-  // Under a rollout, in place of the experiments alone: keeps the request to its arm, and has it counted.
+  // Under a rollout, in place of the experiments alone: keeps the request to its arm.
   void AssignInArm(wire::Work& work);
-  void NameAsCandidate(std::string& depth) const;
   void LayOutModel();
 
   ProductId product_;

@@ -65,10 +65,44 @@ void Estimators::OnAnswer(ProductId product, const wire::Work& work, v1::Answer&
   provisional ? found->estimator.Complete(work, answer) : found->estimator.OnAnswer(work, answer);
 }
 
-void Estimators::OnCounted(ProductId product, const wire::Work& work, const v1::RankResponse& response,
-                           Split::Taken taken) {
+Split::Ticket Estimators::Enrol(const Pipeline& pipeline, const v1::RankRequest& request) {
+  if (!pipeline.staged()) return {};
+  const float value = request.value() >= 0 ? OwnValue(*snapshot_, request) : 0;
+  return Of(pipeline.product())
+      .split()
+      .Enrol(UserOf(request.user_id(), request.copy_key()), value, request.duplicate());
+}
+
+void Estimators::OnCounted(ProductId product, const Split::Ticket& ticket, const wire::Work& work,
+                           const v1::RankResponse& response, Split::Taken taken) {
   if (Product* found = products_.Find(product))
-    found->estimator.split().OnResponse(work, OwnValue(*snapshot_, work.request()), response, taken);
+    found->estimator.split().OnResponse(ticket, work, response, taken);
+}
+
+void Estimators::OnCallersRefusals(const v1::OwnRefusals& refusals) {
+  for (const v1::OwnRefusals::Staged& refused : refusals.staged()) {
+    const Pipeline* pipeline = snapshot_ ? snapshot_->pipelines().Named(refused.product()).get() : nullptr;
+    if (pipeline == nullptr || !pipeline->staged()) continue;
+    Split& split = Of(pipeline->product()).split();
+    split.OnResponse(split.Enrol(refused.user(), 0, false), {}, {}, {});
+  }
+}
+
+v1::Deadlines Estimators::Deadlines() {
+  v1::Deadlines deadlines;
+  products_.ForEach([&](Product& product, const Pipeline& pipeline) {
+    const Duration stable = pipeline.staged() ? pipeline.arm(false).deadline : pipeline.deadline();
+    const Duration staged = pipeline.staged() ? pipeline.arm(true).deadline : stable;
+    if (stable == snapshot_->deadline() && staged == stable) return;
+    v1::Deadlines::Product& told = *deadlines.add_products();
+    told.set_name(pipeline.name());
+    told.set_deadline_us(stable.count());
+    if (staged == stable) return;
+    told.set_staged_deadline_us(staged.count());
+    told.set_staged_share(product.estimator.split().draw().share);
+    told.set_salt(product.estimator.split().draw().salt);
+  });
+  return deadlines;
 }
 
 void Estimators::FlushArms(Time now, wire::GatewayReport& report) {

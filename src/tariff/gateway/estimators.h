@@ -24,8 +24,13 @@ class Estimators {
   // Completes an answer for its caller, and learns from a final one. The product may have gone.
   void OnAnswer(ProductId product, const wire::Work& work, v1::Answer& answer, bool provisional);
   // For work that a rollout counts, after OnAnswer.
-  void OnCounted(ProductId product, const wire::Work& work, const v1::RankResponse& response,
-                 Split::Taken taken);
+  void OnCounted(ProductId product, const Split::Ticket& ticket, const wire::Work& work,
+                 const v1::RankResponse& response, Split::Taken taken);
+  // An empty ticket, unless the product has a rollout under way.
+  Split::Ticket Enrol(const Pipeline& pipeline, const v1::RankRequest& request);
+  void OnCallersRefusals(const v1::OwnRefusals& refusals);
+  // For callers, with the draws as they are at this gateway.
+  v1::Deadlines Deadlines();
   void FlushArms(Time now, wire::GatewayReport& report);
   // One report may hold the outcomes of any products.
   v1::Reported Report(const v1::Outcomes& report);

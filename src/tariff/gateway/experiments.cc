@@ -28,6 +28,11 @@ constexpr float kCostMemory = 100;
 // Keeps the holdout apart from any other split of users by the same hash.
 constexpr uint64_t kHoldoutSalt = 0x686f6c646f7574;
 
+// Comes before a bid replaces the value or the gains.
+void KeepTrueWorth(wire::Work& work) {
+  for (const float gain : work.gain()) work.mutable_study()->add_true_worth(work.value() * gain);
+}
+
 }  // namespace
 
 void Experiments::Adopt(const Snapshot& snapshot, const PipelinePtr& pipeline) {
@@ -55,7 +60,8 @@ void Experiments::Adopt(const Snapshot& snapshot, const PipelinePtr& pipeline) {
 
 void Experiments::OnAnswer(const wire::Work& work, const v1::Answer& answer) {
   if (!work.study().has_propensity() && !judging_cost_) return;
-  const int served = pipeline_->catalog().FindDepth(answer.depth()).value_or(kBaseline);
+  const int served =
+      pipeline_->SeenBy(work.study().candidate()).FindDepth(answer.depth()).value_or(kBaseline);
   mean_cost_ += (costs_[served] - mean_cost_) / kCostMemory;
   credit_ = std::min(credit_ + costs_[served] * exploring_, std::ranges::max(costs_) * 2);
   if (const uint32_t depth = work.study().explored_depth(); depth != kBaseline && depth < cuts_.size())
@@ -90,6 +96,7 @@ void Experiments::Assign(const wire::Guidance& guidance, DepthSet offered, float
     if (PlaceOfUser(work.request().user_id(), holdout_salt_, random_) <
         pipeline_->learning().holdout_share()) {
       work.mutable_study()->set_holdout(true);
+      KeepTrueWorth(work);
       work.set_value(high_bid);
       return Steer(*holdout_depth_, offered, guidance.least_gain(), floor_ * kHighBid, work);
     }
@@ -97,6 +104,7 @@ void Experiments::Assign(const wire::Guidance& guidance, DepthSet offered, float
   exploring_ = std::accumulate(guidance.explore().begin(), guidance.explore().end(), 0.F);
   if (!Explore(guidance, offered, work)) return;
   ++explored_;
+  KeepTrueWorth(work);
   work.mutable_study()->set_judge(judging_cost_.has_value());
   work.set_value(judging_cost_ ? high_bid : std::max(work.value(), mean_value));
   const auto depth = static_cast<int>(work.study().explored_depth());
@@ -110,6 +118,7 @@ bool Experiments::Fix(const Arm& arm, const wire::Guidance& guidance, DepthSet o
   work.mutable_study()->set_outside_holdout(true);
   // Only a pin overrides a caller's estimate.
   if (arm.on_trial && !Has(offered, *arm.fixed_depth)) return true;
+  KeepTrueWorth(work);
   std::array<float, kMaxDepths> own{};
   if (arm.on_trial) std::ranges::copy(work.gain(), own.begin());
   const float bid = high_bid > 0 ? std::max(high_bid, kHighBid * work.value()) : kHighBid;

@@ -9,7 +9,8 @@ namespace tariff {
 
 // Takes a few requests' depth out of the market's hands: the holdout's, a trial's, those that explore and
 // those to be judged. It does so by rewriting their estimate, so prices still count their cost, and budgets
-// and deadlines bind them as any other.
+// and deadlines bind them as any other. A dearer product can outbid them, so matchers also force the depths
+// of economy/forced_depth.h.
 class Experiments {
  public:
   explicit Experiments(uint64_t seed) : random_(seed) {}

@@ -61,6 +61,7 @@ class Gateway final : public RouterRole {
   bool Serving() const override { return streams_.news().serving; }
   void Drain(Time now) override {
     drain_at_ = std::min(drain_at_, now);
+    if (snapshot() && now > reported_at_) SendReport(now);
     Announce(now);
   }
   bool Drained() const override {
@@ -139,9 +140,12 @@ class Gateway final : public RouterRole {
 void Gateway::OnVersion(Time now) {
   home_ = snapshot()->FindRegion(config_.region);
   deadline_ = snapshot()->deadline();
-  streams_.SetDeadline(deadline_);
   calls_.Adopt(snapshot());
   estimators_.Adopt(snapshot(), config_.region);
+  streams_.SetDeadlines(now, deadline_, estimators_.Deadlines());
+  const wire::Policy& policy = snapshot()->policy();
+  streams_.SetWeighted(!policy.shares().empty() || !policy.product_weights().empty() ||
+                       !policy.surface_weights().empty());
   tally_.Adopt(now, snapshot()->pipelines());
   if (!home_) return Announce(now);
   router_->Adopt(now, snapshot(), *home_);
@@ -202,6 +206,7 @@ void Gateway::Relink(Time now) {
 
 void Gateway::OnPing(Time now, LinkId link, const wire::Message& ping) {
   tally_.OnCallersRefusals(ping.call().own_refusals());
+  estimators_.OnCallersRefusals(ping.call().own_refusals());
   v1::Pulse pulse;
   pulse.set_address(config_.advertise);
   if (ping.call().has_place()) *pulse.mutable_gateways() = siblings_.For(ping.call().place());
@@ -245,10 +250,9 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
     return reports_.Add(now, addressee, std::move(*request->mutable_report()));
   const Pipeline* pipeline = snapshot() ? snapshot()->pipelines().Named(request->product()).get() : nullptr;
   const bool staged = pipeline != nullptr && pipeline->staged();
-  const bool candidate =
-      staged && estimators_.Of(pipeline->product()).split().HasCandidate(request->user_id());
+  const Split::Ticket ticket = staged ? estimators_.Enrol(*pipeline, *request) : Split::Ticket{};
   const Duration longest = pipeline != nullptr ? pipeline->deadline() : deadline_;
-  const Duration deadline = staged ? pipeline->arm(candidate).deadline : longest;
+  const Duration deadline = staged ? pipeline->arm(ticket.candidate).deadline : longest;
   const Duration given =
       request->has_time_left_us() ? std::max(Duration(request->time_left_us()), Duration::zero()) : deadline;
   // A caller that holds the baseline and states its time keeps a margin of its own. For any other, a stall
@@ -257,10 +261,13 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   const Duration margin = keeps_time ? Duration{} : std::min(Rhythm::For(deadline).pulse, given / 8);
   auto& call = calls_.Open(now, now + std::min(given, deadline) - waited.whole - margin, addressee);
   call.timeout = std::min(std::max(given, streams_.ShortestTimeout(link)), deadline);
+  call.deadline = deadline;
+  call.ticket = ticket;
   call.refused_before = request->refused_before();
   if (snapshot() && pipeline == nullptr) return calls_.Reject(now, call, UnknownProduct(request->product()));
   if (pipeline != nullptr) call.product = pipeline->product();
-  if (request->provisional() && longest < deadline_) call.told_deadline = longest;
+  const Duration shortest = staged ? std::min(deadline, pipeline->arm(!ticket.candidate).deadline) : deadline;
+  if (request->provisional() && shortest < deadline_) call.told_deadline = shortest;
   if (given == Duration::zero())
     return calls_.Reject(now, call, "no time is left: time_left_us must be above 0");
   if (calls_.size() > config_.max_in_flight) call.reason = v1::Refusal::TOO_MANY_REQUESTS;
@@ -278,11 +285,13 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   call.earlier_casualties = StatedCasualties(request->casualties());
   call.message.set_allocated_work(SpareWork().release());
   wire::Work& work = *call.message.mutable_work();
-  // A caller that repeats a key by mistake must not get another user's answer.
-  const uint64_t asker = Random::Mix(Random::Mix(request->user_id()) + request->request_id());
+  // A caller that repeats a key by mistake must not get another user's answer, nor a copy the other side's.
+  const uint64_t asker = Random::Mix(Random::Mix(request->user_id()) + request->request_id()) +
+                         (ticket.candidate ? Random::kGolden : 0);
   work.set_key(request->copy_key() != 0 ? request->copy_key() + asker : keys_.Next());
   work.set_retry(request->duplicate());
-  if (candidate) work.mutable_study()->set_candidate(true);
+  if (ticket.candidate) work.mutable_study()->set_candidate(true);
+  if (ticket.step != 0) work.mutable_study()->set_step(ticket.step);
   request->clear_copy_key();
   request->clear_duplicate();
   request->clear_refused_before();
@@ -345,6 +354,7 @@ void Gateway::SendReport(Time now) {
   wire::Message message;
   wire::GatewayReport& report = *message.mutable_gateway_report();
   report.set_name(self().name());
+  report.set_leaving(drain_at_ != kNever);
   report.set_region(config_.region);
   report.set_version(Number(version()));
   report.set_period_us((now - std::exchange(reported_at_, now)).count());

@@ -93,7 +93,9 @@ wire::Sample Observer::Describe(const wire::Work& work, int depth) {
 }
 
 std::optional<int> Observer::DepthOf(const wire::Work& work, const v1::Answer& answer) const {
-  return work.layout() == catalog().layout() ? catalog().FindDepth(answer.depth()) : std::nullopt;
+  return work.layout() == catalog().layout()
+             ? pipeline_->SeenBy(work.study().candidate()).FindDepth(answer.depth())
+             : std::nullopt;
 }
 
 void Observer::OnAnswer(const wire::Work& work, const v1::Answer& answer) {

@@ -5,10 +5,14 @@
 #include <limits>
 #include <ranges>
 
+#include "tariff/economy/estimate.h"
+#include "tariff/economy/stable_hash.h"
+
 namespace tariff {
 namespace {
 
 constexpr size_t kRemembered = 64;
+constexpr size_t kMostKinds = 32;
 // In standard errors.
 constexpr float kChance = 2;
 constexpr float kLeast = 1e-6F;
@@ -18,16 +22,44 @@ constexpr float kMost = 0.95F;
 }  // namespace
 
 void ShedShare::Add(Time now, const v1::RankRequest& request, float rank) {
-  if (latest_.size() < kRemembered) latest_.emplace_back();
-  latest_[count_++ % kRemembered] = {now, std::hash<std::string>()(request.surface()), request.value(), rank};
+  uint64_t hash = 0;
+  Absorb(hash, request.product());
+  Absorb(hash, request.surface());
+  const Entry entry{now, hash, request.value(), rank};
+  all_.Add(entry);
+  std::erase_if(kinds_, [&](const auto& kind) { return now - kind.second.at() >= kWindow; });
+  if (request.surface().size() > kMaxSurfaceBytes) return;
+  std::pair kind(request.product(), request.surface());
+  if (kinds_.size() < kMostKinds || kinds_.contains(kind)) kinds_[std::move(kind)].Add(entry);
 }
 
-float ShedShare::Of(Time now, float shed) const {
+float ShedShare::Of(Time now, float shed) const { return all_.Share(now, shed); }
+
+std::optional<v1::ShedShares> ShedShare::ByKind(Time now, float shed) const {
+  if (shed == 0 || kinds_.empty()) return std::nullopt;
+  v1::ShedShares shares;
+  for (const auto& [kind, latest] : kinds_) {
+    const float share = latest.Share(now, shed);
+    if (share <= kLeast) continue;
+    v1::ShedShares::Kind& told = *shares.add_kinds();
+    told.set_product(kind.first);
+    told.set_surface(kind.second);
+    told.set_share(share);
+  }
+  return shares;
+}
+
+void ShedShare::Latest::Add(const Entry& entry) {
+  if (entries_.size() < kRemembered) entries_.emplace_back();
+  entries_[count_++ % kRemembered] = entry;
+}
+
+float ShedShare::Latest::Share(Time now, float shed) const {
   if (shed == 0) return 0;
-  auto fresh = latest_ | std::views::filter([&](const Entry& entry) { return now - entry.at < kWindow; });
-  // Surfaces may stand in another order than their values. Then the caller must stop short of any that
+  auto fresh = entries_ | std::views::filter([&](const Entry& entry) { return now - entry.at < kWindow; });
+  // Kinds may stand in another order than their values. Then the caller must stop short of any that
   // passes.
-  const bool mixed = std::ranges::adjacent_find(fresh, std::not_equal_to(), &Entry::surface) != fresh.end();
+  const bool mixed = std::ranges::adjacent_find(fresh, std::not_equal_to(), &Entry::kind) != fresh.end();
   double passes = std::numeric_limits<double>::infinity();
   float all = 0;
   for (const Entry& entry : fresh) {

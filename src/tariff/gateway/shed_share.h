@@ -1,5 +1,9 @@
 #pragma once
 
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "tariff/economy/units.h"
@@ -16,17 +20,30 @@ class ShedShare {
   // The share that the caller may keep back, lowest value first, while ranks below `shed` are refused. It is
   // above 0 whenever `shed` is, so that the caller knows of the queues.
   float Of(Time now, float shed) const;
+  // The same for each product and surface apart. Nothing while none is shed, or none is known.
+  std::optional<v1::ShedShares> ByKind(Time now, float shed) const;
 
  private:
   struct Entry {
     Time at;
-    size_t surface = 0;
+    size_t kind = 0;
     double value = 0;
     float rank = 0;
   };
+  class Latest {
+   public:
+    void Add(const Entry& entry);
+    float Share(Time now, float shed) const;
+    Time at() const { return entries_[(count_ - 1) % entries_.size()].at; }
 
-  std::vector<Entry> latest_;
-  size_t count_ = 0;
+   private:
+    std::vector<Entry> entries_;
+    size_t count_ = 0;
+  };
+
+  Latest all_;
+  // By product and surface. A flood of one kind must not hide the others.
+  std::map<std::pair<std::string, std::string>, Latest> kinds_;
 };
 
 }  // namespace tariff

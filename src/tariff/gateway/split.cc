@@ -7,14 +7,13 @@
 
 #include "tariff/economy/estimate.h"
 #include "tariff/economy/stable_hash.h"
+#include "tariff/learn/sample.h"
 #include "tariff/mesh/requests.h"
 
 namespace tariff {
 namespace {
 
-// Where more users come than this in `kCountedFor`, each still has about one part in this many of the count.
-constexpr size_t kCountedUsers = 4093;
-constexpr Duration kCountedFor = std::chrono::seconds(10);
+constexpr float kPriceMemory = 500;
 
 // A depth that the estimate leaves out has its parent's gain, and the parent may be one arm's alone.
 float MostGain(const Catalog& catalog, std::span<const int> depths,
@@ -33,7 +32,11 @@ void Split::Adopt(const PipelinePtr& pipeline, std::string_view region) {
   const bool in_region = rollout().step() == wire::Rollout::REGION && rollout().region() == region;
   share_ = in_region ? kRegionShare : rollout().share();
   step_ = StepKey(rollout(), in_region ? wire::Rollout::REGION : wire::Rollout::USERS);
-  counted_.resize(pipeline->staged() ? kCountedUsers : 0);
+  if (!pipeline->staged()) {
+    sampler_ = {};
+    outcomes_ = {};
+    priced_ = 0;
+  }
   shared_depths_.clear();
   for (int depth = 0; pipeline->staged() && depth < pipeline->catalog().depth_count(); ++depth) {
     if (pipeline->arm(false).catalog.depths()[depth].name ==
@@ -43,12 +46,10 @@ void Split::Adopt(const PipelinePtr& pipeline, std::string_view region) {
   }
 }
 
-bool Split::HasCandidate(uint64_t user) {
-  return PlaceOfUser(user, Random::Mix(rollout().id()), random_) < share_;
-}
-
-uint32_t Split::Enrol(uint64_t user) {
-  return user != 0 && std::exchange(counted_[Random::Mix(user) % kCountedUsers], user) == user ? 0 : step_;
+Split::Ticket Split::Enrol(uint64_t user, float value, bool copy) {
+  if (user == 0) user = random_.Next();
+  const bool counts = !copy && random_.Uniform() < sampler_.Add(user);
+  return {draw().Has(user), counts ? step_ : 0, BucketOfUser(user, random_), value};
 }
 
 ArmSums* Split::SumsOf(uint32_t step) {
@@ -57,44 +58,59 @@ ArmSums* Split::SumsOf(uint32_t step) {
   return pipeline_->staged() && current ? &sums_[step] : nullptr;
 }
 
-void Split::OnResponse(const wire::Work& work, float value, const v1::RankResponse& response, Taken taken) {
-  const wire::Study& study = work.study();
-  ArmSums* sums = SumsOf(study.step());
+void Split::AddWorth(const Ticket& ticket, const wire::Work& work, int depth, Duration lane_time,
+                     ArmSums& sums) const {
+  const auto& gains = work.study().common_gain();
+  if (gains.size() != pipeline_->catalog().depth_count()) return;
+  const float worth = ticket.value * gains[depth];
+  const float paid = pipeline_->weight() > 0 ? price_ * Millis(lane_time) / pipeline_->weight() : 0;
+  sums.Of(ticket.candidate, ArmSums::kWorth).Add(ticket.bucket, worth);
+  sums.Of(ticket.candidate, ArmSums::kNetWorth).Add(ticket.bucket, worth - paid);
+  sums.Of(ticket.candidate, ArmSums::kPossibleWorth)
+      .Add(ticket.bucket, ticket.value * MostGain(pipeline_->catalog(), shared_depths_, gains));
+}
+
+void Split::OnResponse(const Ticket& ticket, const wire::Work& work, const v1::RankResponse& response,
+                       Taken taken) {
+  ArmSums* sums = SumsOf(ticket.step);
   if (sums == nullptr) return;
-  const uint32_t bucket = BucketOfUser(work.request().user_id(), random_);
-  const auto add = [&](ArmSums::Measure measure, double amount, double weight = 1) {
-    sums->Of(study.candidate(), measure).Add(bucket, amount, weight);
+  const auto add = [&](ArmSums::Measure measure, double amount) {
+    sums->Of(ticket.candidate, measure).Add(ticket.bucket, amount);
   };
   add(ArmSums::kRefusals, response.has_answer() ? 0 : 1);
-  const v1::Answer& answer = response.answer();
-  const std::optional<int> depth =
-      response.has_answer() ? pipeline_->arm(study.candidate()).catalog.FindDepth(answer.depth()) : kBaseline;
-  const auto& gains = study.common_gain().empty() ? work.gain() : study.common_gain();
-  if (depth && gains.size() == pipeline_->catalog().depth_count()) {
-    add(ArmSums::kWorth, value * gains[*depth]);
-    add(ArmSums::kPossibleWorth, value * MostGain(pipeline_->catalog(), shared_depths_, gains));
-  }
-  if (!response.has_answer()) return;
+  if (!response.has_answer()) return AddWorth(ticket, work, kBaseline, {}, *sums);
 
+  const v1::Answer& answer = response.answer();
+  if (!ticket.candidate) {
+    priced_ = std::min(priced_ + 1, kPriceMemory);
+    price_ += (answer.price() - price_) / priced_;
+  }
+  const int depth = pipeline_->SeenBy(ticket.candidate).FindDepth(answer.depth()).value_or(kBaseline);
+  AddWorth(ticket, work, depth, taken.lane_time, *sums);
   add(ArmSums::kLatency, Millis(taken.time));
   if (taken.lane_time > Duration::zero()) add(ArmSums::kCost, Millis(taken.lane_time));
   if (answer.has_quality() && !work.request().receipt() && std::abs(answer.quality()) <= kMaxQuality) {
-    add(ArmSums::kQuality, answer.quality(), value);
-    add(ArmSums::kExpectedQuality, study.supplied_baseline(), value);
+    outcomes_.Add({random_.Next(), ticket.step, ticket.candidate, ticket.bucket, ticket.value,
+                   answer.quality(), work.study().supplied_baseline()});
   }
   if (const Arm& tried = pipeline_->arm(true); tried.on_trial)
     add(ArmSums::kServed, depth == tried.fixed_depth ? 1 : 0);
 }
 
 void Split::OnOutcome(const wire::Sample& sample) {
-  ArmSums* sums = SumsOf(sample.step());
-  if (sums == nullptr) return;
-  for (const auto& [measure, amount] : {std::pair(ArmSums::kQuality, sample.quality()),
-                                        {ArmSums::kExpectedQuality, sample.supplied_baseline()}})
-    sums->Of(sample.candidate(), measure).Add(sample.user_bucket(), amount, sample.value());
+  if (SumsOf(sample.step()) == nullptr) return;
+  outcomes_.Add({sample.id(), sample.step(), sample.candidate(), sample.user_bucket(), sample.value(),
+                 sample.quality(), sample.supplied_baseline()});
 }
 
 void Split::Flush(Time now, wire::GatewayReport& report) {
+  for (const OutcomeSieve::Outcome& outcome : outcomes_.Take(LargestStatedGain(pipeline_->catalog()))) {
+    ArmSums* sums = SumsOf(outcome.step);
+    if (sums == nullptr) continue;
+    sums->Of(outcome.candidate, ArmSums::kQuality).Add(outcome.bucket, outcome.quality, outcome.value);
+    sums->Of(outcome.candidate, ArmSums::kExpectedQuality)
+        .Add(outcome.bucket, outcome.expected, outcome.value);
+  }
   for (const auto& [step, sums] : std::exchange(sums_, {})) {
     // Gateways, or runs of one, may have the same seed.
     uint64_t id = Unique(random_.Next(), now);
@@ -104,9 +120,7 @@ void Split::Flush(Time now, wire::GatewayReport& report) {
     arms.set_step(step);
     sums.Write(arms);
   }
-  if (now < forgot_at_ + kCountedFor) return;
-  forgot_at_ = now;
-  std::ranges::fill(counted_, 0);
+  sampler_.Tick(now);
 }
 
 }  // namespace tariff

@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "tariff/economy/pipeline.h"
+#include "tariff/gateway/outcome_sieve.h"
 #include "tariff/stage/arm_sums.h"
+#include "tariff/stage/user_sampler.h"
 #include "tariff/wire/learning.pb.h"
 #include "tariff/wire/link.pb.h"
 
@@ -14,6 +16,15 @@ namespace tariff {
 // Divides one product's users between the arms of its rollout, and sums what each arm gets.
 class Split {
  public:
+  // What is drawn for a request as it arrives, before anything can go wrong with it.
+  struct Ticket {
+    bool candidate = false;
+    // The key of the step that it counts for, or 0.
+    uint32_t step = 0;
+    uint32_t bucket = 0;
+    // The caller's, or 0 if that is malformed.
+    float value = 0;
+  };
   // Of a final response.
   struct Taken {
     Duration time{};
@@ -26,14 +37,14 @@ class Split {
   // `region` is the gateway's.
   void Adopt(const PipelinePtr& pipeline, std::string_view region);
 
-  // These two are for a pipeline that has arms.
-  bool HasCandidate(uint64_t user);
-  // The key of the step that the request is to count for, or 0. A user counts once in a few seconds, or the
-  // busiest few would decide every comparison.
-  uint32_t Enrol(uint64_t user);
+  // These two are for a pipeline that has arms. `user` is as UserOf gives it.
+  UserDraw draw() const { return {Random::Mix(rollout().id()), share_}; }
+  // A `copy` of a request does not count.
+  Ticket Enrol(uint64_t user, float value, bool copy);
 
-  // `value` is the caller's, which an experiment may have replaced in the work.
-  void OnResponse(const wire::Work& work, float value, const v1::RankResponse& response, Taken taken);
+  // `work` is empty or incomplete if the request ended before it had an estimate.
+  void OnResponse(const Ticket& ticket, const wire::Work& work, const v1::RankResponse& response,
+                  Taken taken);
   // A receipt that has passed CheckSample.
   void OnOutcome(const wire::Sample& sample);
 
@@ -42,6 +53,8 @@ class Split {
 
  private:
   const wire::Rollout& rollout() const { return pipeline_->table().rollout(); }
+  void AddWorth(const Ticket& ticket, const wire::Work& work, int depth, Duration lane_time,
+                ArmSums& sums) const;
   // Null unless that is a step of the rollout under way.
   ArmSums* SumsOf(uint32_t step);
 
@@ -52,9 +65,11 @@ class Split {
   uint32_t step_ = 0;
   // Those that a request is estimated for alike, whichever arm it is in.
   std::vector<int> shared_depths_;
-  // Users that have been counted since `forgot_at_`, each at a place that its hash gives.
-  std::vector<uint64_t> counted_;
-  Time forgot_at_ = kLongAgo;
+  UserSampler sampler_;
+  OutcomeSieve outcomes_;
+  // The mean of what the stable arm's answers have lately paid, and how many those are.
+  float price_ = 0;
+  float priced_ = 0;
   std::map<uint32_t, ArmSums> sums_;
 };
 

@@ -17,10 +17,14 @@ constexpr Duration kTellingPeriod = FromMillis(16);
 
 }  // namespace
 
-void Streams::SetDeadline(Duration deadline) {
+void Streams::SetDeadlines(Time now, Duration deadline, v1::Deadlines products) {
+  if (edition_ > 0 && deadline == deadline_ && products.SerializeAsString() == products_.SerializeAsString())
+    return;
   deadline_ = deadline;
-  told_deadline_ = true;
+  products_ = std::move(products);
   rhythm_ = Rhythm::For(deadline);
+  // The first goes with the news that it serves.
+  if (++edition_ > 1) TellAll(now);
 }
 
 void Streams::Announce(Time now, const News& news) {
@@ -33,6 +37,10 @@ void Streams::Announce(Time now, const News& news) {
       (news.shed_share > 0 || told_.shed_share == 0))
     return;
   told_ = news_;
+  TellAll(now);
+}
+
+void Streams::TellAll(Time now) {
   ++announcements_;
   untold_ = pulsed_.size();
   if (untold_ <= kToldAtOnce) turn_ = 0;
@@ -65,8 +73,10 @@ Streams::Stream& Streams::Open(LinkId link, bool wants_pulses) {
 Streams::Wait Streams::Waited(Time now, Stream& stream, const wire::Message& message) {
   const v1::RankRequest& request = message.call();
   if (request.has_sent_us() && !stream.timing) stream.timing = std::make_unique<Timing>();
-  const Duration whole = request.has_sent_us() ? stream.timing->clock.Observe(now, request.sent_us())
-                                               : Duration(message.waited_us());
+  // A stamp shows only what a message has waited beyond the quickest, and the first is the quickest so far.
+  const Duration stamped =
+      request.has_sent_us() ? stream.timing->clock.Observe(now, request.sent_us()) : Duration{};
+  const Duration whole = std::max(stamped, Duration(message.waited_us()));
   const Duration here = message.has_unread_us() ? std::min(whole, Duration(message.unread_us())) : whole;
   if (request.has_sent_us() && !stream.timing->clock.backlog()) {
     input_lag_.Add(now, here);
@@ -173,8 +183,11 @@ void Streams::Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse, uin
   pulse.set_lag_ms(Millis(news_.lag + (stream.timing ? stream.timing->link_lag.get() : Duration{})));
   stream.told_shed_share = stream.shed_share.Of(now, news_.shed_share);
   pulse.set_shed_share(stream.told_shed_share);
+  if (auto kinds = weighted_ ? stream.shed_share.ByKind(now, news_.shed_share) : std::nullopt)
+    *pulse.mutable_shed_shares() = *std::move(kinds);
   pulse.set_deadline_us(deadline_.count());
-  pulse.set_without_policy(!told_deadline_);
+  pulse.set_without_policy(edition_ == 0);
+  if (std::exchange(stream.edition, edition_) != edition_) *pulse.mutable_deadlines() = products_;
   *response.mutable_pulse() = std::move(pulse);
   stream.told = announcements_;
   stream.pulser.Spoke(now);

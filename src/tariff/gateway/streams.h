@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "tariff/gateway/shed_share.h"
+#include "tariff/mesh/held_answers.h"
 #include "tariff/mesh/link_map.h"
 #include "tariff/mesh/tagged_calls.h"
 #include "tariff/mesh/upstream.h"
@@ -47,7 +48,10 @@ class Streams {
 
   explicit Streams(Network& network) : network_(network) {}
 
-  void SetDeadline(Duration deadline);
+  // The policy's, and the products' that differ from it. A change is announced.
+  void SetDeadlines(Time now, Duration deadline, v1::Deadlines products);
+  // Whether weights or shares put requests in another order than their values.
+  void SetWeighted(bool weighted) { weighted_ = weighted; }
   // A few callers hear at once of a change that matters. Telling thousands would itself be a stall, so the
   // rest hear in turn, or with their next request or ping.
   void Announce(Time now, const News& news);
@@ -66,6 +70,9 @@ class Streams {
   // Returns its open calls.
   std::vector<uint64_t> OnGone(LinkId link);
 
+  std::optional<Charge> ChargeFor(LinkId link, const v1::Answer& held) {
+    return ChargeForAnswer(network_, link, held);
+  }
   // A hint, for the processor's cache: these are about to be responded to.
   void Prepare(std::span<const LinkId> links) const;
   // `first` is whether the request has had no response before.
@@ -90,6 +97,8 @@ class Streams {
     Duration shortest_timeout{};
     // The last announcement that it has heard.
     uint64_t told = 0;
+    // The last edition of the deadlines that it has heard.
+    uint64_t edition = 0;
     ShedShare shed_share;
     float told_shed_share = 0;
     // From its first call.
@@ -100,6 +109,7 @@ class Streams {
 
   Stream& Open(LinkId link, bool wants_pulses);
   Wait Waited(Time now, Stream& stream, const wire::Message& message);
+  void TellAll(Time now);
   void TellSome(Time now);
   void Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse = {}, uint32_t casualties = 0);
 
@@ -108,8 +118,11 @@ class Streams {
   // The streams that want pulses.
   std::vector<Stream*> pulsed_;
   Duration deadline_ = std::chrono::seconds(1);
-  bool told_deadline_ = false;
+  v1::Deadlines products_;
+  // Counts the changes of those two. 0 until there is a policy.
+  uint64_t edition_ = 0;
   Rhythm rhythm_ = Rhythm::For({});
+  bool weighted_ = false;
   Lag input_lag_;
   // The latest, and as it was last announced.
   News news_;

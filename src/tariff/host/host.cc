@@ -5,6 +5,7 @@
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/estimate.h"
+#include "tariff/economy/forced_depth.h"
 #include "tariff/host/catching_up.h"
 #include "tariff/host/contain.h"
 #include "tariff/host/handoff.h"
@@ -62,7 +63,9 @@ std::vector<std::string> ContactsOf(const HostConfig& config) {
 
 // The matcher may have chosen under an older version than the one that the answer will state.
 void Pin(const Pipeline& pipeline, wire::Work& work) {
-  const std::optional<int> pinned = pipeline.pinned_depth();
+  const std::optional<int> assigned = AssignedDepth(pipeline, work);
+  const std::optional<int> pinned =
+      assigned == static_cast<int>(work.fixed_depth()) ? assigned : PinnedDepth(pipeline, work);
   if (work.baseline_only()) work.set_fixed_depth(kBaseline);
   if (pinned && !(work.has_fixed_depth() && work.fixed_depth() == kBaseline)) work.set_fixed_depth(*pinned);
 }

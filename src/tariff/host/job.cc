@@ -44,6 +44,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline
       spend_(work.tenant()),
       costs_(pipeline, work, pace),
       steps_(catalog().depth_count()) {
+  KeepToArm(work.study().candidate());
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     if (ranking_->Listwise(scorer)) progress_.SetListwise(scorer);
   }
@@ -181,6 +182,13 @@ void Job::FixAt(int depth, v1::Explanation::Stop why) {
     steps_.set_worth(depth, {std::sqrt(costs[depth] / costs[kBaseline])});
   }
   allowed_ &= path;
+}
+
+// The other side's depths may lie on its way, but it never answers at one.
+void Job::KeepToArm(bool candidate) {
+  candidate_ = candidate;
+  allowed_ &= pipeline_.SeenBy(candidate).enabled() | ~pipeline_.catalog().enabled();
+  servable_ &= allowed_;
 }
 
 // A depth that the estimate leaves out has its parent's gain. It is passed on the way, and never answered at.

@@ -243,6 +243,7 @@ class Job : public std::enable_shared_from_this<Job> {
   absl::Status OpenStage(int stage);
   const Depth& aim() const { return catalog().depths()[has_baseline_ ? target_ : kBaseline]; }
   void FixAt(int depth, v1::Explanation::Stop why);
+  void KeepToArm(bool candidate);
   void DropLeftOut(const wire::Work& work);
   void AddJudge(const wire::Work& work);
   bool Judged() const { return with_judge_ && best_ == with_judge_->depth_count() - 1; }
@@ -279,6 +280,8 @@ class Job : public std::enable_shared_from_this<Job> {
   RequestKind kind_;
   uint32_t casualties_;
   int candidates_;
+  // Its side of any staged change.
+  bool candidate_ = false;
   bool fixed_ = false;
   int fixed_depth_ = kBaseline;
   bool has_baseline_ = false;

@@ -62,8 +62,7 @@ bool Books::Hopeless(Time now, const Catalog& catalog, const Order& order, std::
 
 void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools, std::span<const Stock> stocks) {
   wire::Work& work = *order.message.mutable_work();
-  const PipelinePtr& known = snapshot_->pipelines().WithLayout(work.layout());
-  order.product = known ? known->product() : IdOfProduct(work.request().product());
+  order.product = IdOfProduct(work.request().product());
   Account* account = accounts_.Find(order.product);
   if (account == nullptr) return;
   const Catalog& catalog = account->pipeline->catalog();
@@ -130,8 +129,9 @@ void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
   v1::Answer& answer = *reply.mutable_answer();
   const wire::Work& work = order.message.work();
   Account* account = accounts_.Find(order.product);
-  const Catalog* catalog =
-      account != nullptr && account->pipeline->id() == order.layout ? &account->pipeline->catalog() : nullptr;
+  const Catalog* catalog = account != nullptr && account->pipeline->id() == order.layout
+                               ? &account->pipeline->SeenBy(work.study().candidate())
+                               : nullptr;
   if (order.trade.shadow_depth && catalog != nullptr)
     answer.set_shadow_depth(catalog->depths()[*order.trade.shadow_depth].name);
   if (answer.has_explanation()) Explain(now, order, answer);
@@ -141,10 +141,11 @@ void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
   if (const auto depth =
           catalog != nullptr && !reply.provisional() ? DepthOf(*catalog, reply) : std::nullopt) {
     ++account->answers_by_depth[*depth];
-    if (*depth < work.gain_size()) account->worth += work.value() * work.gain(*depth);
+    account->worth += TrueWorth(work, *depth);
     account->lane_time += Duration(reply.lane_us());
     market_.OnAnswer(now, order.trade.match, *depth, now - order.matched_at);
-    if (order.logged && config_.on_decision) config_.on_decision({*catalog, work, answer});
+    if (order.logged && config_.on_decision)
+      config_.on_decision({account->pipeline->catalog(), work, answer});
   }
   // The host may have joined this copy with one that another matcher logs.
   if (answer.has_explanation() && (work.study().explained_for_log() || !work.request().explain()))

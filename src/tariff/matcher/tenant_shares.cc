@@ -49,6 +49,8 @@ void TenantShares::Survey(Time now, const Snapshot& snapshot, float lanes, bool 
     const float weight = std::max(kNewestWeight, evidence / (evidence + kTellingRequests));
     return std::lerp(before, 1000 * requests / period_ms, weight);
   };
+  // Any product's callers may be waiting behind a tenant's debt.
+  const Duration deadline = snapshot.pipelines().shortest_deadline();
   const Use all = std::exchange(use_, {});
   load_.set_all(rate(load_.all(), all));
   for (const auto& [tenant, share] : shares) {
@@ -69,10 +71,8 @@ void TenantShares::Survey(Time now, const Snapshot& snapshot, float lanes, bool 
     const bool alone = own.requests == all.requests && partners.all() - there < kNoRequests;
     const float whole = alone ? 2 * lanes : std::max(static_cast<float>(share) * lanes, left);
     // A matcher that has had none of its requests of late must be ready for all of them.
-    account.SetLanes(alone || here < kNoRequests ? whole : whole * here / (here + there),
-                     snapshot.deadline());
-    account.baseline_unit = {whole *
-                             Millis(std::max(kDeadlinesOfDebt * snapshot.deadline(), kLeastBaselineDebt))};
+    account.SetLanes(alone || here < kNoRequests ? whole : whole * here / (here + there), deadline);
+    account.baseline_unit = {whole * Millis(std::max(kDeadlinesOfDebt * deadline, kLeastBaselineDebt))};
   }
 }
 

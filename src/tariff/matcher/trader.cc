@@ -1,5 +1,6 @@
 #include "tariff/matcher/trader.h"
 
+#include "tariff/economy/forced_depth.h"
 #include "tariff/matcher/pinned.h"
 #include "tariff/matcher/soonest.h"
 
@@ -29,7 +30,12 @@ std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> 
     if (const std::optional<Match> match = MatchLeaving(now, pools, product, work, time_left))
       return Trade{*match, std::nullopt};
   }
-  const std::optional<int> pinned = product.pipeline->pinned_depth();
+  if (const std::optional<int> assigned = AssignedDepth(*product.pipeline, work)) {
+    const std::optional<Match> match = MatchAtDepth(now, pools, product, work, time_left, *assigned);
+    if (match && (match->handoff || Has(product.On(match->pool)->DepthsOn(match->host), *assigned)))
+      return Trade{*match, std::nullopt};
+  }
+  const std::optional<int> pinned = PinnedDepth(*product.pipeline, work);
   if (affinity != nullptr && !pinned) {
     const std::optional<Match> match = market_->ChooseWarm(now, pools, product, work, time_left, *affinity);
     return match ? std::optional(Trade{*match, std::nullopt}) : std::nullopt;
@@ -53,7 +59,9 @@ std::optional<Match> Trader::ChooseSecond(Time now, std::span<const PoolView> po
                                           const ProductView& product, const wire::Work& work,
                                           Duration time_left, const Match& first, int held,
                                           Affinity* affinity) {
-  const std::optional<int> pinned = product.pipeline->pinned_depth();
+  const std::optional<int> assigned = AssignedDepth(*product.pipeline, work);
+  const std::optional<int> pinned =
+      first.fixed && assigned == first.depth ? assigned : PinnedDepth(*product.pipeline, work);
   return pinned ? MatchSecondAtDepth(now, pools, product, work, first, *pinned)
                 : market_->ChooseSecond(now, pools, product, work, time_left, first, held, affinity);
 }

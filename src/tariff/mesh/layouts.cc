@@ -46,6 +46,7 @@ void CarryStudy(const Catalog* from, const Catalog& to, wire::Study& study) {
   study.clear_measure();
   study.clear_judge();
   study.clear_step();
+  std::ranges::fill(*study.mutable_true_worth(), 0);
   if (study.has_explored_depth()) study.set_explored_depth(kBaseline);
   const bool stated = from != nullptr && study.stated_cost_size() == from->scorer_count();
   *study.mutable_stated_cost() = stated ? Costs(*from, to, study.stated_cost()) : Figures();
@@ -89,9 +90,8 @@ const Catalog* Layouts::Find(uint64_t layout) const {
 }
 
 const PipelinePtr& Layouts::PipelineFor(const Pipelines& current, wire::Work& work) const {
-  const PipelinePtr& same = current.WithLayout(work.layout());
-  const PipelinePtr& found = same ? same : current.Named(work.request().product());
-  if (found && !same) CarryOver(*found, work);
+  const PipelinePtr& found = current.Named(work.request().product());
+  if (found && found->id() != work.layout()) CarryOver(*found, work);
   // Its gateway may not yet have known of the rollout.
   if (found) KeepToArm(*found, work);
   return found;

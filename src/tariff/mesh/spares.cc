@@ -28,15 +28,17 @@ bool HasUnknowns(const Part& part) {
 }
 
 size_t Room(const wire::Work& work) {
-  return Room(work.gain(), work.item_cost_us()) + work.payload_key().capacity() + work.tenant().capacity();
+  return Room(work.gain(), work.item_cost_us(), work.warm_chance(), work.later_worth()) +
+         work.payload_key().capacity() + work.tenant().capacity();
 }
 size_t Room(const v1::RankRequest& request) {
-  return Room(request.features()) + request.surface().capacity() + request.payload().capacity();
+  return Room(request.features()) + request.surface().capacity() + request.payload().capacity() +
+         request.product().capacity() + request.traceparent().capacity();
 }
 size_t Room(const v1::Answer& answer) {
   size_t bytes = Room(answer.items(), answer.scores());
-  for (const std::string* text : {&answer.depth(), &answer.host(), &answer.payload(), &answer.shadow_depth(),
-                                  &answer.receipt(), &answer.warning()})
+  for (const std::string* text : {&answer.depth(), &answer.host(), &answer.first_host(), &answer.payload(),
+                                  &answer.shadow_depth(), &answer.receipt(), &answer.warning()})
     bytes += text->capacity();
   return bytes;
 }

@@ -51,6 +51,10 @@ class ServedCall : public Link, public GrpcCall, public std::enable_shared_from_
     open_ = false;
     Finish(absl::UnavailableError("the gateway closed the call"));
   }
+  std::optional<Charge> ChargeFor(size_t bytes) override {
+    Charge charge = account_.Branch(bytes);
+    return charge ? std::optional(std::move(charge)) : std::nullopt;
+  }
 
  protected:
   void Open(Time now) {

@@ -76,6 +76,20 @@ std::array<const FileDescriptor*, 4> PublicFiles() {
           grpc::reflection::v1alpha::ServerReflectionRequest::descriptor()->file()};
 }
 
+// The generated pool searches for each prefix of a symbol that it lacks, which takes minutes for a long one.
+const DescriptorPool& PublicPool() {
+  static const DescriptorPool* const pool = [] {
+    auto* made = new DescriptorPool;
+    for (const FileDescriptor* file : PublicFiles()) {
+      google::protobuf::FileDescriptorProto proto;
+      file->CopyTo(&proto);
+      made->BuildFile(proto);
+    }
+    return made;
+  }();
+  return *pool;
+}
+
 class Reflection final : public GrpcCall {
   void OnMessage(Time /*now*/, std::string_view bytes) override {
     ServerReflectionResponse response;
@@ -84,7 +98,7 @@ class Reflection final : public GrpcCall {
       return Finish(absl::InternalError("the message is not a ServerReflectionRequest"));
     }
     response.set_valid_host(request.host());
-    const DescriptorPool& pool = *DescriptorPool::generated_pool();
+    const DescriptorPool& pool = PublicPool();
     if (request.has_list_services()) {
       for (const FileDescriptor* file : PublicFiles()) {
         response.mutable_list_services_response()->add_service()->set_name(file->service(0)->full_name());
@@ -102,7 +116,7 @@ class Reflection final : public GrpcCall {
   }
 
   static void Describe(const FileDescriptor* file, ServerReflectionResponse& response) {
-    if (std::ranges::count(PublicFiles(), file) == 0) {
+    if (file == nullptr) {
       response.mutable_error_response()->set_error_code(static_cast<int>(absl::StatusCode::kNotFound));
       response.mutable_error_response()->set_error_message("no such file or symbol");
       return;

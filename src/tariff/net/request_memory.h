@@ -33,16 +33,27 @@ class RequestMemory {
 
     // For one request whose message has this size. False if it must be refused.
     bool Take(size_t message_bytes) {
-      const size_t bytes = message_bytes + kRequestBytes;
-      Pool& pool = *share_->pool;
-      const size_t free = pool.bytes - std::min(pool.bytes, pool.held.total());
-      const bool fits = bytes <= free && share_->held + bytes <= kTimesFree * (free - bytes);
-      fits ? Move(bytes) : static_cast<void>(++pool.refusals);
+      const bool fits = Fits(message_bytes + kRequestBytes);
+      fits ? Move(message_bytes + kRequestBytes) : static_cast<void>(++share_->pool->refusals);
       return fits;
     }
     void Return(size_t message_bytes) { Move(-(message_bytes + kRequestBytes)); }
+    // Another account of this connection, which holds that much for optional depth. Null if it may not. It
+    // leaves half of the memory, so that depth goes before any request is refused.
+    std::shared_ptr<Account> Branch(size_t bytes) const {
+      const Pool& pool = *share_->pool;
+      if (pool.held.total() + bytes > pool.bytes / 2) return nullptr;
+      auto branch = std::make_shared<Account>(share_);
+      branch->Move(bytes);
+      return branch;
+    }
 
    private:
+    bool Fits(size_t bytes) const {
+      const Pool& pool = *share_->pool;
+      const size_t free = pool.bytes - std::min(pool.bytes, pool.held.total());
+      return bytes <= free && share_->held + bytes <= kTimesFree * (free - bytes);
+    }
     // Unsigned, so a negated amount wraps round to a return.
     void Move(size_t bytes) {
       held_ += bytes;

@@ -25,7 +25,9 @@ void AddCost(CodedInputStream& input, const Descriptor& type, int& cost) {
   for (uint32_t tag = 0; cost <= kMostCost && (tag = input.ReadTag()) != 0;) {
     const FieldDescriptor* field = type.FindFieldByNumber(WireFormatLite::GetTagFieldNumber(tag));
     const WireFormatLite::WireType form = WireFormatLite::GetTagWireType(tag);
+    // A list of values has no limit but the message's size, and no gateway parses it.
     if (field != nullptr && field->message_type() != nullptr &&
+        field->message_type() != v1::Values::descriptor() &&
         form == WireFormatLite::WIRETYPE_LENGTH_DELIMITED) {
       cost += field->is_map() ? kMapEntryCost : kMessageCost;
       const CodedInputStream::Limit outer = input.ReadLengthAndPushLimit();

@@ -1,6 +1,8 @@
 #include "tariff/net/revocation.h"
 
+#include <fcntl.h>
 #include <openssl/pem.h>
+#include <sys/file.h>
 
 #include <memory>
 
@@ -8,6 +10,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
+#include "tariff/disk/descriptor.h"
 #include "tariff/disk/files.h"
 #include "tariff/net/key_pair.h"
 #include "tariff/net/tls.h"
@@ -101,6 +104,10 @@ absl::Status Revoke(const std::filesystem::path& folder, const std::filesystem::
   }
   const std::string list = ListOf(revoked.get(), key.get());
   if (list.empty()) return absl::InternalError("cannot make a revocation list: " + TakeTlsError());
+  // Commands that run side by side take turns, or each would drop the others' revocations.
+  const Descriptor turn(open(folder.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!turn || flock(turn.get(), LOCK_EX) != 0)
+    return absl::ErrnoToStatus(errno, "cannot lock " + folder.string());
   const absl::StatusOr<std::string> before = ReadFile(authority + ".crt");
   if (!before.ok()) return before.status();
   return WriteDurably(authority + ".crt", WithListsAsLines(*before, key.get()) + list);

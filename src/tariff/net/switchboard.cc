@@ -49,6 +49,11 @@ bool Switchboard::Writing(LinkId link) const {
   return found != links_.end() && found->second->Unsent() > 0;
 }
 
+std::optional<Charge> Switchboard::ChargeFor(LinkId link, size_t bytes) {
+  const auto found = links_.find(link);
+  return found != links_.end() ? found->second->ChargeFor(bytes) : std::nullopt;
+}
+
 float Switchboard::Loss(LinkId link) const {
   const auto found = links_.find(link);
   return found != links_.end() ? found->second->Loss() : 0;

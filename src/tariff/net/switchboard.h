@@ -21,6 +21,7 @@ class Link {
   virtual void SendState(const SnapshotPtr& /*snapshot*/) {}
   virtual size_t Unsent() const { return 0; }
   virtual float Loss() const { return 0; }
+  virtual std::optional<Charge> ChargeFor(size_t /*bytes*/) { return Charge(); }
   // The role closed it. It tells the role nothing more.
   virtual void Close() = 0;
   virtual void Refuse(const std::string& /*why*/) { Close(); }
@@ -46,6 +47,7 @@ class Switchboard final : public Network {
   bool Writing(LinkId link) const override;
   float Loss(LinkId link) const override;
   void Prepare(std::span<const LinkId> links) const override;
+  std::optional<Charge> ChargeFor(LinkId link, size_t bytes) override;
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;
   void Close(LinkId link) override;
   void Refuse(LinkId link, const std::string& why) override;

@@ -126,7 +126,7 @@ void Client::Rank(v1::RankRequest request, Duration timeout, std::function<void(
 // is so busy also loses its processor for longer, so a burst ends with time to spare.
 void Client::Begin(v1::RankRequest request, Time called, Duration timeout, Caller::Done done) {
   const Time now = Now();
-  if (!request.has_report()) timeout = std::min(timeout, client_->caller().LongestWait(request.product()));
+  timeout = std::min(timeout, client_->caller().LongestWait(request));
   if (called > last_called_) ending_ -= std::min(ending_, called - std::exchange(last_called_, called));
   const Duration owed = ending_ + kRefusalTime * static_cast<int64_t>(--waiting_);
   const Duration spare = std::clamp(kSparePerOwed * (owed - kBurst), Duration::zero(), timeout / 4);

@@ -42,6 +42,10 @@ class LoopClient {
   // The same, and returns a name for Cancel, after which `done` is not called.
   uint64_t Begin(v1::RankRequest request, Time deadline, Caller::Done done);
   void Cancel(uint64_t request) { caller_->Cancel(request); }
+  // As in Caller.
+  void ChargeWith(uint64_t request, Caller::Charger charger) {
+    caller_->ChargeWith(request, std::move(charger));
+  }
   // For requests that you refuse instead of sending them, so that the fleet's figures have them.
   void CountRefusals(v1::Refusal::Reason reason, uint32_t count) { caller_->CountRefusals(reason, count); }
   // Whether some gateway takes requests.

@@ -27,6 +27,7 @@ class ArmSums {
     kWorth,
     kQuality,
     kServed,
+    kNetWorth,
     // Covariates, which the arm cannot affect: the most worth that a depth of both arms would have had, and
     // the baseline's estimated quality. Each has the weights of the measure that it explains.
     kPossibleWorth,

@@ -13,6 +13,16 @@ inline constexpr uint32_t kUserBuckets = 64;
 // No interval rests on fewer.
 inline constexpr int kLeastBuckets = 30;
 
+// The users who have a rollout's candidate. Callers work it out too, so it never changes.
+struct UserDraw {
+  uint64_t salt = 0;
+  double share = 0;
+
+  bool Has(uint64_t user) const { return Random::ToUnit(Random::Mix(user ^ salt)) < share; }
+};
+// Whom a request is drawn as, so that all its copies are on one side. 0 if it has neither.
+inline uint64_t UserOf(uint64_t user_id, uint64_t copy_key) { return user_id != 0 ? user_id : copy_key; }
+
 // A user's place from 0 to 1 in the split that `salt` names. A share takes those below it, so it keeps its
 // users as it grows. A request without a user is a user of its own.
 inline double PlaceOfUser(uint64_t user, uint64_t salt, Random& random) {

@@ -15,6 +15,8 @@ using Figure = wire::Findings::Figure;
 constexpr double kMixtureRequests = 100;
 // A covariate is in its measure's unit.
 constexpr double kMostSlope = 4;
+// By chance alone, an arm's covariate seldom varies under this part of what the other arm's suggests.
+constexpr double kLeastSpread = 0.25;
 
 double StandardErrors(double requests, double risk) {
   const double r = requests / kMixtureRequests;
@@ -27,23 +29,40 @@ double StandardErrors(double requests, double risk) {
 // The rest's, and the candidate's.
 using Means = std::array<UserMean, 2>;
 
+struct Adjustment {
+  Means means;
+  // The variance that comes of using a slope where an arm has seen no requests.
+  double doubt = 0;
+};
+
 // Takes out of each mean what the covariate says of the users that its arm happened to draw. Each arm has its
 // own slope, as in Lin's regression adjustment, since a change usually costs most where most is possible.
-Means Adjusted(const ArmSums& sums, ArmSums::Measure measure, ArmSums::Measure covariate) {
+// An arm that has missed the rare, valuable requests knows nothing of them. For those it takes the other's
+// slope, which may be wholly wrong.
+Adjustment Adjusted(const ArmSums& sums, ArmSums::Measure measure, ArmSums::Measure covariate) {
   const UserMean::Sums& rest = sums.Of(false, covariate).all();
   const UserMean::Sums& staged = sums.Of(true, covariate).all();
-  const auto adjusted = [&](bool candidate) {
-    const UserMean& x = sums.Of(candidate, covariate);
-    const UserMean& y = sums.Of(candidate, measure);
-    const double spread = x.Variance().value_or(0);
-    if (spread == 0) return y;
-    const double covariance =
-        (y.Variance().value_or(0) + spread - y.Less(x, 1, 0).Variance().value_or(0)) / 2;
+  const double center = (rest.total + staged.total) / (rest.weight + staged.weight);
+  const auto spread = [&](bool arm) { return sums.Of(arm, covariate).Variance().value_or(0); };
+  const auto slope = [&](bool arm) {
+    if (spread(arm) == 0) return 0.0;
+    const UserMean& y = sums.Of(arm, measure);
+    const double of_difference = y.Less(sums.Of(arm, covariate), 1, 0).Variance().value_or(0);
     // A constant covariate still varies by rounding, which would give any slope.
-    return y.Less(x, std::clamp(covariance / spread, 0.0, kMostSlope),
-                  (rest.total + staged.total) / (rest.weight + staged.weight));
+    return std::clamp((y.Variance().value_or(0) + spread(arm) - of_difference) / 2 / spread(arm), 0.0,
+                      kMostSlope);
   };
-  return {adjusted(false), adjusted(true)};
+  Adjustment adjustment;
+  for (const bool arm : {false, true}) {
+    const UserMean& x = sums.Of(arm, covariate);
+    UserMean& mean = adjustment.means.at(arm ? 1 : 0) = sums.Of(arm, measure);
+    if (x.all().weight <= 0) continue;
+    const double least = kLeastSpread * spread(!arm) * sums.Of(!arm, covariate).all().weight / x.all().weight;
+    const double missed = least > spread(arm) ? 1 - spread(arm) / least : 0;
+    mean = mean.Less(x, std::lerp(slope(arm), slope(!arm), missed), center);
+    adjustment.doubt += std::pow(missed * slope(!arm) * (x.mean() - center), 2);
+  }
+  return adjustment;
 }
 
 std::optional<double> VarianceOfDifference(const ArmSums& sums, ArmSums::Measure measure,
@@ -84,6 +103,11 @@ std::vector<Check> Checks(const wire::Findings& findings, const wire::Rollout::L
     checks.push_back(
         {"latency", findings.latency_ms(), rise(findings.latency_ms()), limits.latency_ms(), 1, " ms"});
   if (limits.has_worth() && findings.has_worth()) add_fall("worth", findings.worth(), limits.worth());
+  // A candidate that bids more takes lane time from the rest, which it cannot once all users have it.
+  if (limits.has_worth() && findings.has_net_worth()) {
+    checks.push_back({"net worth", findings.net_worth(), -rise(findings.net_worth()),
+                      limits.worth() * std::abs(findings.worth().rest())});
+  }
   if (limits.has_quality() && findings.has_quality())
     add_fall("quality", findings.quality(), limits.quality());
   return checks;
@@ -99,19 +123,22 @@ wire::Findings Compare(const ArmSums& sums, double risk) {
   const auto fill = [&](ArmSums::Measure measure, Figure* (wire::Findings::*field)()) {
     if (sums.Of(true, measure).all().weight <= 0 || sums.Of(false, measure).all().weight <= 0) return;
     Figure& figure = *(findings.*field)();
-    Means means = {sums.Of(false, measure), sums.Of(true, measure)};
-    if (measure == ArmSums::kWorth) means = Adjusted(sums, measure, ArmSums::kPossibleWorth);
-    if (measure == ArmSums::kQuality) means = Adjusted(sums, measure, ArmSums::kExpectedQuality);
+    Adjustment adjustment{{sums.Of(false, measure), sums.Of(true, measure)}};
+    if (measure == ArmSums::kWorth || measure == ArmSums::kNetWorth)
+      adjustment = Adjusted(sums, measure, ArmSums::kPossibleWorth);
+    if (measure == ArmSums::kQuality) adjustment = Adjusted(sums, measure, ArmSums::kExpectedQuality);
+    const Means& means = adjustment.means;
     figure.set_rest(means[0].mean());
     figure.set_candidate(means[1].mean());
     if (const std::optional<double> variance = VarianceOfDifference(sums, measure, means))
-      figure.set_margin(std::sqrt(*variance) *
+      figure.set_margin(std::sqrt(*variance + adjustment.doubt) *
                         StandardErrors(std::min(sums.Requests(true), sums.Requests(false)), risk));
   };
   fill(ArmSums::kRefusals, &wire::Findings::mutable_refusals);
   fill(ArmSums::kLatency, &wire::Findings::mutable_latency_ms);
   fill(ArmSums::kCost, &wire::Findings::mutable_cost_ms);
   fill(ArmSums::kWorth, &wire::Findings::mutable_worth);
+  fill(ArmSums::kNetWorth, &wire::Findings::mutable_net_worth);
   fill(ArmSums::kQuality, &wire::Findings::mutable_quality);
   fill(ArmSums::kServed, &wire::Findings::mutable_served);
   return findings;

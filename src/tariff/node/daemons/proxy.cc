@@ -4,6 +4,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
+#include "tariff/mesh/held_answers.h"
 #include "tariff/mesh/silence.h"
 
 namespace tariff {
@@ -11,6 +12,8 @@ namespace {
 
 // What pulses state until a gateway has stated the policy's deadline. It is a policy's default.
 constexpr Duration kDefaultDeadline = std::chrono::milliseconds(180);
+// A report is not held to the ranking deadline, but must end.
+constexpr Duration kLongestReport = std::chrono::seconds(30);
 // Calls that were on their way when the drain began arrive within this.
 constexpr Duration kLinger = std::chrono::milliseconds(250);
 
@@ -97,11 +100,12 @@ void Proxy::OnMessage(Time now, LinkId link, wire::Message&& message) {
   };
   if (now - kLinger > drain_at_) return refuse(v1::Refusal::DRAINING);
   // No gateway serves, and no wait for one is known to be short enough.
-  const std::optional<Duration> deadline = client_.caller().DeadlineOf(request.product());
+  const std::optional<Duration> deadline = client_.caller().DeadlineOf(request);
   if (!deadline) return refuse(v1::Refusal::UNREACHABLE);
+  const Duration longest = request.has_report() ? kLongestReport : *deadline;
   const Duration given = request.has_time_left_us()
-                             ? std::clamp(Duration(request.time_left_us()), Duration::zero(), *deadline)
-                             : *deadline;
+                             ? std::clamp(Duration(request.time_left_us()), Duration::zero(), longest)
+                             : longest;
   // What a gateway leaves a plain caller for the way back.
   const Duration margin = std::min(Rhythm::For(*deadline).pulse, given / 8);
   const Time due = now + given - margin - Duration(message.waited_us());
@@ -115,6 +119,8 @@ void Proxy::OnMessage(Time now, LinkId link, wire::Message&& message) {
                                         Respond(at, link, pulses, std::move(response));
                                       });
   if (const auto open = call.open.find(place); open != call.open.end()) open->second = name;
+  client_.ChargeWith(name,
+                     [this, link](const v1::Answer& held) { return ChargeForAnswer(network_, link, held); });
 }
 
 void Proxy::Pulse(Time now, LinkId link, uint64_t tag) {

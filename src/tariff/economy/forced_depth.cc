@@ -1,0 +1,23 @@
+#include "tariff/economy/forced_depth.h"
+
+#include <utility>
+
+namespace tariff {
+
+std::optional<int> PinnedDepth(const Pipeline& pipeline, const wire::Work& work) {
+  if (!pipeline.staged() || pipeline.pinned_depth()) return pipeline.pinned_depth();
+  return pipeline.arm(work.study().candidate() && !pipeline.arm(true).on_trial).fixed_depth;
+}
+
+std::optional<int> AssignedDepth(const Pipeline& pipeline, const wire::Work& work) {
+  const wire::Study& study = work.study();
+  if (study.holdout() && !PinnedDepth(pipeline, work))
+    return pipeline.catalog().FindDepth(pipeline.learning().holdout_depth());
+  if (!pipeline.staged() || !study.has_explored_depth()) return std::nullopt;
+  // Its gateway names no depth if the caller's estimate leaves the trial's out.
+  const Arm& arm = pipeline.arm(study.candidate());
+  const bool named = arm.fixed_depth && std::cmp_equal(*arm.fixed_depth, study.explored_depth());
+  return arm.on_trial && named ? arm.fixed_depth : std::nullopt;
+}
+
+}  // namespace tariff

@@ -1,0 +1,113 @@
+// What a gateway counts for the two sides of a staged change.
+#include "gateway/one_gateway.h"
+#include "tariff/gateway/outcome_sieve.h"
+#include "tariff/stage/arm_sums.h"
+
+namespace tariff {
+namespace {
+
+class StagedGateway : public OneGateway {
+ protected:
+  static constexpr uint64_t kUsers = 400;
+
+  StagedGateway() {
+    wire::Rollout& rollout = *products_.mutable_rollout();
+    rollout.set_id(7);
+    rollout.set_share(0.5);
+    rollout.set_region("east");
+    rollout.set_step(wire::Rollout::USERS);
+    rollout.set_step_s(10);
+    candidate() = TopLevelProduct(snapshot_->policy());
+  }
+
+  wire::Policy::Product& candidate() { return *products_.mutable_rollout()->mutable_candidate(); }
+  void Serve(uint64_t user, v1::RankRequest request) {
+    request.set_user_id(user);
+    works_.clear();
+    Ask(caller_, std::move(request));
+    if (!works_.empty()) Answer();
+  }
+  double Refused(bool of_candidate) {
+    Wait(1500ms);
+    ArmSums sums;
+    for (const wire::GatewayReport& report : reports_) {
+      for (const wire::ArmReport& arms : report.arms()) sums.Merge(arms);
+    }
+    return sums.Of(of_candidate, ArmSums::kRefusals).mean();
+  }
+
+  const LinkId caller_ = Connect();
+};
+
+TEST_F(StagedGateway, CountsAnErrorThatTheChangeCausesBeforeAnyEstimate) {
+  candidate().mutable_depths(kBaseline)->set_name("renamed");
+  Change(kWide);
+  v1::RankRequest request;
+  (*request.mutable_estimate()->mutable_quality())["base"] = 1;
+  for (uint64_t user = 1; user <= kUsers; ++user) Serve(user, user % 2 == 0 ? request : v1::RankRequest());
+  EXPECT_NEAR(Refused(true), 0.5, 0.1);
+  EXPECT_EQ(Refused(false), 0);
+}
+
+TEST_F(StagedGateway, CountsTheLastRequestOfAPageViewAsOftenAsTheFirst) {
+  Change(kWide);
+  v1::RankRequest malformed;
+  malformed.set_value(-1);
+  for (int view = 0; view < 8; ++view) {
+    for (uint64_t user = 1; user <= kUsers; ++user) {
+      for (const v1::RankRequest& request : {{}, {}, {}, malformed}) Serve(user, request);
+    }
+    Wait(4s);
+  }
+  EXPECT_NEAR(Refused(true), 0.25, 0.03);
+}
+
+TEST_F(StagedGateway, ABusyUserDoesNotDecideTheResult) {
+  Change(kWide);
+  v1::RankRequest malformed;
+  malformed.set_value(-1);
+  for (uint64_t user = 1; user <= 2 * kUsers; ++user) {
+    Serve(user, {});
+    for (int flood = 0; flood < 20; ++flood) Serve(10 * kUsers, malformed);
+  }
+  EXPECT_LT(Refused(true) + Refused(false), 0.15);
+}
+
+TEST_F(StagedGateway, PublishesItsDrawAndCountsWhatCallersRefuseForAStagedDeadline) {
+  candidate().set_deadline_ms(30);
+  Change(kWide);
+  Ping(caller_);
+  const v1::Deadlines::Product told = responses_[caller_].back().pulse().deadlines().products().at(0);
+  EXPECT_EQ(told.deadline_us(), 180'000);
+  EXPECT_EQ(told.staged_deadline_us(), 30'000);
+  v1::RankRequest ping;
+  ping.set_ping(true);
+  for (uint64_t user = 1; user <= kUsers; ++user) {
+    v1::RankRequest anonymous;
+    anonymous.set_copy_key(user);
+    Serve(0, anonymous);
+    const bool staged = responses_[caller_].back().answer().staged();
+    ASSERT_EQ(staged, (UserDraw{told.salt(), told.staged_share()}.Has(user)));
+    if (staged) ping.mutable_own_refusals()->add_staged()->set_user(user);
+  }
+  Ask(caller_, ping);
+  EXPECT_NEAR(Refused(true), 0.5, 0.01);
+  EXPECT_EQ(Refused(false), 0);
+}
+
+TEST(OutcomeSieve, DropsRepeatsAndAbsurdOutcomesButNotALossOfAllQuality) {
+  OutcomeSieve sieve;
+  for (int report = 0; report < 2; ++report) {
+    for (uint64_t id = 1; id <= 200; ++id) {
+      const float quality = id % 20 == 0 ? 0 : 5 + static_cast<float>(id % 7) / 1000;
+      sieve.Add({.id = id, .quality = quality, .expected = 5});
+    }
+  }
+  sieve.Add({.id = 999, .quality = 1e6});
+  const std::vector<OutcomeSieve::Outcome> sound = sieve.Take(1);
+  EXPECT_EQ(sound.size(), 200U);
+  EXPECT_EQ(std::ranges::count_if(sound, [](const auto& outcome) { return outcome.quality < 2.5; }), 10);
+}
+
+}  // namespace
+}  // namespace tariff

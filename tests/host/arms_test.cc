@@ -1,0 +1,49 @@
+// Under a staged change, a host answers at a depth of the request's own side, and by that side's name for it.
+#include "host/scheduler_rig.h"
+
+namespace tariff {
+namespace {
+
+class ArmsAtAHost : public SchedulerRig {
+ protected:
+  // The candidate calls `widest` `medium`, and has a `wide` of 800 items.
+  ArmsAtAHost() {
+    Start(1);
+    wire::Policy policy = snapshot_->policy();
+    wire::Policy::Product candidate = TopLevelProduct(policy);
+    for (wire::Policy::Depth& depth : *candidate.mutable_depths()) {
+      if (depth.name() == "widest") depth.set_name("medium");
+      if (depth.name() == "wide") depth.mutable_stages(0)->set_items(800);
+    }
+    wire::Rollout& rollout = *policy.mutable_rollout();
+    rollout.set_id(7);
+    rollout.set_share(0.5);
+    rollout.set_region("east");
+    rollout.set_step(wire::Rollout::USERS);
+    rollout.set_step_s(10);
+    *rollout.mutable_candidate() = candidate;
+    snapshot_ = Snapshot::Make(FirstState(policy)).value();
+    pace().Adopt(now_, pipeline().catalog(), std::vector<float>(policy.scorers_size(), 1));
+  }
+
+  std::string ServeWidest(bool candidate) {
+    return Serve([&](wire::Work& work) {
+      work.mutable_study()->set_candidate(candidate);
+      work.set_fixed_depth(pipeline().catalog().FindDepth("widest").value_or(kBaseline));
+    });
+  }
+};
+
+TEST_F(ArmsAtAHost, AnAnswerHasItsOwnSidesNameWhenItLeavesTheHost) {
+  EXPECT_EQ(ServeWidest(false), "widest");
+  EXPECT_EQ(ServeWidest(true), "medium");
+}
+
+TEST_F(ArmsAtAHost, APinnedRequestFallsBackOnlyToItsOwnSidesDepths) {
+  item_us_["light"] = 150;
+  EXPECT_EQ(ServeWidest(false), "wide");
+  EXPECT_EQ(ServeWidest(true), "wide");
+}
+
+}  // namespace
+}  // namespace tariff

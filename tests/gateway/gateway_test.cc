@@ -99,6 +99,21 @@ TEST_F(OneGateway, AnEditOfOneProductOutdatesNoReceiptOfAnother) {
   EXPECT_EQ(responses_[caller].back().reported().rejected(), 1);
 }
 
+TEST_F(OneGateway, AnUnusedScorerOutdatesNoReceipt) {
+  Change(kWide);
+  const LinkId caller = Connect();
+  Ask(caller, For(""));
+  Answer();
+  v1::RankRequest report;
+  report.mutable_report()->add_outcomes()->set_receipt(responses_[caller].back().answer().receipt());
+  wire::Policy::Scorer& unused = *products_.add_scorers();
+  unused.set_name("unused");
+  unused.set_item_cost_us(9);
+  Change(kWide);
+  Ask(caller, report);
+  EXPECT_EQ(responses_[caller].back().reported().accepted(), 1);
+}
+
 TEST_F(OneGateway, AnAnswerInFlightAtAChangeOfDepthsHasItsReceipt) {
   const LinkId caller = Connect();
   v1::RankRequest request;

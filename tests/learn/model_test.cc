@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "learn/paper_loop.h"
 #include "tariff/economy/arms.h"
 #include "tariff/learn/holdout.h"
+#include "tariff/learn/receipt_layout.h"
 
 namespace tariff {
 namespace {
@@ -63,6 +65,19 @@ TEST(StagedDefinition, KeepsItsOwnGainIfPromotedAndLeavesItToNoOther) {
   EXPECT_LT(GainsOf(model, staged(8), {}).back(), 10) << "another is staged";
 }
 
+// As under a model that was frozen before the change.
+TEST(KnownBug, ADepthThatNoFitHasSeenWithAnotherScorerKeepsTheGainOfItsName) {
+  wire::Policy policy = PaperMarket(1).snapshot()->policy();
+  wire::Model model = CarriedOver({}, Catalog(policy));
+  auto& gains = *model.mutable_blind()->mutable_gain()->add_terms()->mutable_weights();
+  gains.Resize(policy.depths_size(), 0);
+  gains[1] = -3;
+  policy.add_scorers()->set_name("better");
+  policy.mutable_depths(1)->mutable_stages()->rbegin()->set_scorer("better");
+  const float gain = GainsOf(model, Catalog(policy), {})[1];
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(gain, 0), "-3");
+}
+
 TEST_F(Learned, OnePartsWinAfterAChangeOfTheDepthsKeepsTheOthers) {
   PaperMarket wider(1, 3, fennel::kDepthCount + 3);
   Round round{.pipeline = wider.snapshot()->pipelines().all().front(), .incumbent = loop_.model()};
@@ -108,6 +123,29 @@ TEST(Receipt, ComesBackWholeOrNotAtAll) {
   }
   EXPECT_THAT(CheckSample(PaperMarket(2, 3, 26).catalog(), ReadReceipt(receipt).value()).ToString(),
               testing::HasSubstr("depths have changed"));
+}
+
+TEST(Receipt, OutlivesAnUnusedScorerAndANewOrderOfScorers) {
+  PaperMarket market(2);
+  wire::Sample sample = market.Observe(market.Draw(1).front(), 3, 0);
+  const int scorers = market.catalog().scorer_count();
+  for (int scorer = 0; scorer < scorers; ++scorer) sample.add_supplied_steps(static_cast<float>(scorer + 1));
+  ReceiptLayout(market.catalog()).FromCatalog(sample);
+
+  wire::Policy policy = market.snapshot()->policy();
+  policy.add_scorers()->set_name("unused");
+  policy.mutable_scorers()->SwapElements(0, scorers);
+  const Catalog edited(policy);
+  // The second time, it is what an earlier release would have written.
+  for (int time = 0; time < 2; ++time) {
+    ReceiptLayout(edited).ToCatalog(sample);
+    ASSERT_TRUE(CheckSample(edited, sample).ok());
+    EXPECT_EQ(sample.supplied_steps(0), 0);
+    EXPECT_EQ(sample.supplied_steps(1), 2);
+    EXPECT_EQ(sample.supplied_steps(scorers), 1);
+  }
+  policy.mutable_depths(3)->mutable_stages(0)->set_items(7);
+  EXPECT_NE(ReceiptLayout(Catalog(policy)).id(), ReceiptLayout(edited).id());
 }
 
 TEST(Fence, KeepsRareEventsAmongZeros) {

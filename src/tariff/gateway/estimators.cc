@@ -51,7 +51,11 @@ void Estimators::Adopt(const SnapshotPtr& snapshot, std::string_view region) {
   products_.Adopt(
       snapshot->pipelines(), [&](const PipelinePtr& pipeline) { return Make(*pipeline); },
       [](Product&, const PipelinePtr&) {});
-  products_.ForEach([&](Product& product, const Pipeline&) { product.estimator.Adopt(snapshot, region); });
+  by_receipt_layout_.clear();
+  products_.ForEach([&](Product& product, const Pipeline& pipeline) {
+    product.estimator.Adopt(snapshot, region);
+    by_receipt_layout_[product.estimator.observer().receipt_layout().id()] = pipeline.product();
+  });
 }
 
 uint64_t Estimators::ModelOf(ProductId product) const {
@@ -112,6 +116,8 @@ void Estimators::FlushArms(Time now, wire::GatewayReport& report) {
 absl::Status Estimators::Report(const v1::Outcomes::Outcome& outcome) {
   absl::StatusOr<wire::Sample> sample = ReadReceipt(outcome.receipt());
   if (!sample.ok()) return sample.status();
+  if (const auto found = by_receipt_layout_.find(sample->layout()); found != by_receipt_layout_.end())
+    Of(found->second).observer().receipt_layout().ToCatalog(*sample);
   const PipelinePtr& pipeline = snapshot_->pipelines().WithLayout(sample->layout());
   if (!pipeline) return OutdatedSample();
   sample->set_quality(outcome.quality());

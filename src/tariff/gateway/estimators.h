@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "tariff/gateway/estimator.h"
 
 namespace tariff {
@@ -55,6 +56,7 @@ class Estimators {
   uint64_t seed_;
   SnapshotPtr snapshot_;
   ByProduct<Product> products_;
+  absl::flat_hash_map<uint64_t, ProductId> by_receipt_layout_;
   // Of the products that have gone, so that no counter falls.
   Estimator::Counts former_;
   uint64_t accepted_ = 0;

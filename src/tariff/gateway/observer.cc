@@ -37,6 +37,7 @@ float WeightedValue(const Pipeline& pipeline, float own_value) {
 
 void Observer::Adopt(const SnapshotPtr& snapshot, const PipelinePtr& pipeline) {
   snapshot_ = snapshot;
+  if (pipeline != pipeline_) receipt_layout_ = ReceiptLayout(pipeline->catalog());
   pipeline_ = pipeline;
   holdout_key_ = pipeline->pinned_depth() ? 0 : HoldoutKey(pipeline->learning());
   if (counts().layout() != catalog().layout()) supplied_ = {};
@@ -111,6 +112,7 @@ void Observer::Complete(const wire::Work& work, v1::Answer& answer) {
   wire::Sample sample = depth ? Describe(work, *depth) : wire::Sample();
   if (!depth) sample.set_id(random_.Next());
   sample.set_answered_at(clock_);
+  receipt_layout_.FromCatalog(sample);
   answer.set_receipt(MakeReceipt(sample));
 }
 

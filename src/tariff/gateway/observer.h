@@ -3,6 +3,7 @@
 #include "tariff/economy/random.h"
 #include "tariff/learn/mean_gains.h"
 #include "tariff/learn/outbox.h"
+#include "tariff/learn/receipt_layout.h"
 
 namespace tariff {
 
@@ -23,6 +24,7 @@ class Observer {
   // Empty unless it is fresh and follows the catalog.
   const wire::Guidance& guidance() const { return guidance_; }
   const wire::Model& model() const { return model_; }
+  const ReceiptLayout& receipt_layout() const { return receipt_layout_; }
   wire::Observations& counts() { return outbox_.pending(); }
 
   // Counts a request, and its estimate of the `offered` depths towards the fleet's mean.
@@ -58,6 +60,7 @@ class Observer {
   Random random_;
   SnapshotPtr snapshot_;
   PipelinePtr pipeline_;
+  ReceiptLayout receipt_layout_;
   uint32_t holdout_key_ = 0;
   Outbox outbox_;
   MeanGains supplied_;

@@ -222,6 +222,34 @@ def test_a_value_that_fails_a_servers_whole_batch_is_only_its_own_requests_error
             assert all(pool.map(ask, range(2)))
 
 
+def test_a_request_that_brings_servers_down_takes_three_at_most(shop, messages):
+    taken = set()
+    servers = [Server(messages, f"{shop.ip}:{8001 + number}") for number in range(5)]
+    for number, own in enumerate(servers):
+        def die_on_deadly(_request, texts, context, number=number):
+            if b"deadly" in texts:
+                taken.add(number)
+            if number in taken:
+                context.abort(grpc.StatusCode.UNAVAILABLE, "no worker")
+
+        own.on_call = die_on_deadly
+        own.start()
+        folder = shop.models / str(number) if number else shop.models
+        folder.mkdir(exist_ok=True)
+        (folder / "models.toml").write_text(own.scorer("first"))
+        if number:
+            shop.add_host(number, BIN / "tariff-host", "--models", folder, "--lanes", 2)
+        else:
+            shop.start_with(ONE_SCORER)
+    try:
+        wait_for(lambda: shop.call(**REQUEST).HasField("answer"))
+        assert shop.call([1], x=[0, 0], text=["deadly"]).HasField("refusal")
+        assert 1 <= len(taken) <= 3
+    finally:
+        for own in servers:
+            own.stop()
+
+
 def test_an_optional_model_whose_calls_hang_costs_only_its_depth(shop, server):
     shop.describe(server.scorer("first", f"batch_items = {LARGEST_BATCH}\nserver_calls = 2")
                   + server.scorer("second"))

@@ -93,6 +93,36 @@ TEST_P(Listwise, AFailedConclusionFallsBackOnlyToADepthThatWasRun) {
   EXPECT_EQ(Serve(), "base");
 }
 
+TEST_P(Listwise, TheRankersOwnTimingLetsAStageRunThatThePolicyOverstates) {
+  trial_item_us_ = 20;
+  item_us_["heavy"] = 20;
+  for (const std::string first : {"light", "heavy"}) {
+    for (const double allowance : {0.1, 0.9}) {
+      StartWith("depths.base.stages = [{ light = 1 }]");
+      Start(4, R"(scorers = { light.item_cost_us = 50, heavy.item_cost_us = 20000 }
+                  depths.base = { quality = 1, stages = [{ )" +
+                   first + R"( = 100 }] }
+                  depths.deep = { quality = 2, stages = [{ )" +
+                   first + " = 100 }, { heavy = 100 }] }");
+      scheduler_->lanes().SetAllowance(now_, allowance);
+      RunFor(kWindow);
+      for (int request = 0; request < 20; ++request)
+        EXPECT_EQ(Serve(), "deep") << first << allowance << " " << request;
+    }
+  }
+}
+
+TEST_P(Listwise, AStageThatASlowSpellMadeTooLongForTheMeterRunsAgainAfterwards) {
+  StartWith("depths.base.stages = [{ heavy = 10 }]");
+  scheduler_->lanes().SetAllowance(now_, 0.1);
+  for (const int item_us : {500, 15'000, 500}) {
+    item_us_["heavy"] = item_us;
+    trial_item_us_ = static_cast<float>(item_us);
+    for (int request = 0; request < 100; ++request) Serve();
+  }
+  EXPECT_EQ(Serve(), "base");
+}
+
 INSTANTIATE_TEST_SUITE_P(Lanes, Listwise,
                          testing::Values(LaneKind{true, 0}, LaneKind{false, 0}, LaneKind{false, 64}));
 

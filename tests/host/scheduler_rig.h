@@ -35,6 +35,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
     bool Listwise(int index) const noexcept override {
       return catalog->scorers()[index].name == rig->listwise_;
     }
+    float TrialItemUs(int /*scorer*/) const noexcept override { return rig->trial_item_us_; }
     bool WasWarm(int index) const noexcept override { return catalog->scorers()[index].name == rig->warm_; }
 
     SchedulerRig* rig = nullptr;
@@ -176,6 +177,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   std::map<std::string, int> item_us_{{"light", 50}, {"heavy", 500}};
   std::function<void(const Batch&, BatchResult&)> on_batch_ = [](const Batch&, BatchResult&) {};
   std::optional<int> list_length_;
+  float trial_item_us_ = 0;
   // Scorers.
   std::string listwise_;
   std::string warm_;

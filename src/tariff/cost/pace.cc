@@ -166,12 +166,31 @@ void Pace::Restate(ScorerKey key, float item_cost_us, float stated) {
   const float speed_by = std::exchange(known.stated, stated) / stated;
   known.dearest.pace *= std::min(cost_by, 1.F);
   known.dearest.lowest *= std::min(cost_by, 1.F);
-  Tracker& tracker = key == baseline_ ? host_ : known.tracker;
+  const Tracker& tracker = key == baseline_ ? host_ : known.tracker;
   if (tracker.fresh() || (cost_by == 1 && speed_by == 1)) return;
   // A value model's costs need not follow the policy's, so a new cost moves the factor only towards 1.
   const float factor = Factor(key) * speed_by;
   const float by = std::clamp(factor * cost_by, std::min(factor, 1.F), std::max(factor, 1.F)) / Factor(key);
-  tracker.ScaleFactor(by);
+  ScaleAlone(key, by);
+}
+
+void Pace::LowerToTrial(Time now, ScorerKey key, Compute trial, int items, Compute longest) {
+  Tracker& tracker = key == baseline_ ? host_ : At(key).tracker;
+  const Compute by_policy = ItemByPolicy(key) * static_cast<float>(items);
+  const Compute forecast = by_policy * (Of(key) / At(key).stated);
+  const Compute lowered = std::max(trial * static_cast<float>(items), longest / 2);
+  if (forecast <= longest || lowered >= forecast * kQuick ||
+      (!tracker.fresh() && now - tracker.at() <= kLapse))
+    return;
+  const float scale = key == baseline_ ? 1 : host_.factor();
+  if (calls_cost_ && tracker.fresh())
+    tracker.GuessFixed(host_.fixed() / scale, lowered.amount / scale, lowered.amount / scale);
+  tracker.MarkMeasured(now);
+  ScaleAlone(key, lowered / by_policy / Factor(key));
+}
+
+void Pace::ScaleAlone(ScorerKey key, float by) {
+  (key == baseline_ ? host_ : At(key).tracker).ScaleFactor(by);
   for (Known& other : known_) {
     if (key == baseline_ && !other.tracker.fresh()) other.tracker.Scale(1 / by);
   }

@@ -71,6 +71,9 @@ class Pace {
 
   // Returns whether work was being chosen by a lower figure until then.
   bool Observe(Time now, ScorerKey key, const Observation& call);
+  // For a stage of so many items that cannot be probed in part. If an old figure or a guess makes it too long
+  // to run, that falls to one which lets it, but not below what the ranker's `trial` gives for an item.
+  void LowerToTrial(Time now, ScorerKey key, Compute trial, int items, Compute longest);
   WorstCase& worst_case(ScorerKey key) { return At(key).worst; }
   // A stale figure is dropped if it makes even a call of one item longer than `longest`.
   void Age(Time now, Duration longest);
@@ -112,6 +115,10 @@ class Pace {
     void ScaleFixed(float by);
     void Scale(float by);
     void MarkStale() { stale_ = true; }
+    void MarkMeasured(Time now) {
+      fresh_ = false;
+      at_ = now;
+    }
 
     bool fresh() const { return fresh_; }
     bool stale() const { return stale_; }
@@ -168,6 +175,8 @@ class Pace {
   const Known& At(ScorerKey key) const { return known_[key - first_key_]; }
   void Rebase();
   void Restate(ScorerKey key, float item_cost_us, float stated);
+  // No other scorer's measured figure changes.
+  void ScaleAlone(ScorerKey key, float by);
   // Learns what warmth saves. Returns the cold call that would have taken as long, once that is known.
   std::optional<Observation> AsCold(ScorerKey key, Observation call);
   // The cost of the items that the call scored, unless it says nothing new.

@@ -61,6 +61,9 @@ void RequestCosts::Reprice(const Pace& pace) {
     if (Tried(scorer) && (line.timed || Awaited(scorer))) continue;
     line.pace = pace.Of(line.key);
     line.bounds = pace.BoundsOf(line.key, line.estimate * (Doubted(scorer) ? line.discount : 1));
+    // The other bounds allow for a list of unknown length.
+    if (line.trial > Compute{} && !line.bounds.declared)
+      line.bounds = {.item = line.trial, .worst_seen = line.bounds.worst_seen};
     plan_.item[scorer] = line.estimate * pace.PlannedOf(line.key) * line.discount;
     if (line.warm_chance == 0) continue;
     const float share = std::lerp(1.F, pace.Warm(line.key).share(), line.warm_chance);

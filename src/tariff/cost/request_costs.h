@@ -51,6 +51,8 @@ class RequestCosts {
 
   // For lanes whose calls hold this many items at most. Reprice must follow.
   void LimitCalls(int batch_items) { plan_.batch_items = batch_items; }
+  // What an item of the stage takes on this request's list, by the ranker's own timing. Reprice must follow.
+  void SetTrial(int scorer, Compute item) { lines_[scorer].trial = item; }
   // Takes up a new pace, for the scorers that it has not timed itself.
   void Reprice(const Pace& pace);
   // The means to plan by, which are lower than the measured ones where those are stale or being probed.
@@ -139,6 +141,8 @@ class RequestCosts {
     Compute usual;
     // In its caller's unit, or 0.
     float statement = 0;
+    // 0 without one.
+    Compute trial;
     // These three follow the host's pace until it is timed.
     float pace = 1;
     Pace::Bounds bounds;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "tariff/cost/bound_room.h"
+
 namespace tariff {
 namespace {
 
@@ -37,7 +39,7 @@ void Headroom::Plan(double allowance, int lanes, int busiest, Duration fixed) {
   longest_call_ = FromSeconds(longest * shorter);
   feared_ = std::max(1.0, slowdown * room / (needs * longest * shorter));
   paced_ = std::min(1.0, 1 + kSlack - room);
-  most_room_ = FromSeconds(Seconds(kWindow) * allowance / 2);
+  most_room_ = std::min(FromSeconds(Seconds(kWindow) * allowance / 2), BoundRoom::Most(allowance));
 }
 
 void Headroom::OnCallEnd(Time now, Duration expected, Duration took) {

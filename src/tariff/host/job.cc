@@ -25,6 +25,15 @@ v1::Explanation::Stop StopFor(Ledger::Step::Fate fate) {
   return fate == kBelowPrice ? v1::Explanation::PRICE : v1::Explanation::DEADLINE;
 }
 
+int ShortestStage(const Catalog& catalog, int scorer) {
+  int items = INT32_MAX;
+  for (const Depth& depth : catalog.depths()) {
+    for (const Stage& stage : depth.stages)
+      items = stage.scorer == scorer ? std::min(items, stage.items) : items;
+  }
+  return items;
+}
+
 }  // namespace
 
 Job::Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline,
@@ -124,6 +133,23 @@ void Job::Reprice(const Pace& pace) {
   costs_.Reprice(pace);
   steps_.Invalidate();
   Refresh();
+}
+
+void Job::UseTrials(Time now, Compute longest, Pace& pace) {
+  bool any = false;
+  for (int offset = 0; offset < catalog().scorer_count(); ++offset) {
+    // The others' paces are relative to the first scorer's.
+    const int scorer = (costs_.first_scorer() + offset) % catalog().scorer_count();
+    const float item_us = progress_.listwise(scorer) ? ranking_->TrialItemUs(scorer) : 0;
+    if (!(item_us > 0 && std::isfinite(item_us)) || catalog().Using(scorer) == 0) continue;
+    const int items = ShortestStage(catalog(), scorer);
+    const auto listed = static_cast<float>(std::clamp(ranking_->Length().value_or(items), 1, items));
+    const Compute item{item_us * 1e-3F * listed / static_cast<float>(items)};
+    pace.LowerToTrial(now, costs_.key(scorer), item, items, longest);
+    costs_.SetTrial(scorer, item);
+    any = true;
+  }
+  if (any) Reprice(pace);
 }
 
 Compute Job::CostOf(int depth) const {

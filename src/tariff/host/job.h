@@ -109,6 +109,8 @@ class Job : public std::enable_shared_from_this<Job> {
   void LimitCalls(int batch_items, const Pace& pace);
   // Takes up a new pace, for the scorers that it has not tried itself.
   void Reprice(const Pace& pace);
+  // Takes up the ranker's timings of listwise scorers. A stage is hard to run if it is over `longest`.
+  void UseTrials(Time now, Compute longest, Pace& pace);
   // These five are for probes, and number scorers as the job's own catalog does.
   void Trust(int scorer, bool timed);
   void Forgo(DepthSet depths);

@@ -68,6 +68,9 @@ class Ranking {
   // Whether this scorer of the catalog compares the items of a list with each other. It then gets a whole
   // stage in one call, which no other request shares. A stage that is to grow is opened and scored anew.
   virtual bool Listwise(int /*scorer*/) const noexcept { return false; }
+  // For such a scorer: the microseconds that an item takes by the ranker's own timing, or 0. A host cannot
+  // try a part of the stage, so without this a forecast that is far too high keeps the scorer out.
+  virtual float TrialItemUs(int /*scorer*/) const noexcept { return 0; }
   // Whether an earlier request with the same affinity key had left something on this host that made this
   // scorer cheaper. It is asked after the scorer's first call. The host measures what that saves.
   virtual bool WasWarm(int /*scorer*/) const noexcept { return false; }
@@ -88,6 +91,9 @@ struct Slice {
   Duration waited{};
   // The ranker has left its items unscored, rather than wait longer for that device. They are offered again.
   bool deferred = false;
+  // With an error: the process that scores has died or hung under this call. A request that does that to
+  // three hosts is tried on no more.
+  bool lost = false;
   // For the ranker to read: its scores are of no use after this.
   Time due = kNever;
 };

@@ -38,7 +38,6 @@ absl::Status ModelsFault(const absl::Status& failure) { return absl::InternalErr
 }  // namespace
 
 absl::Status RetryOrBlame(const Checked& model, const Rows& rows, const absl::Status& failure, Slice& slice) {
-  if (absl::IsUnavailable(failure)) return failure;
   const Mapping& mapping = model.mapping;
   const std::string& server = mapping.spec().server;
   const Descriptor lock(server.empty() ? -1 : socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));

@@ -68,6 +68,19 @@ class ModelRanking final : public Ranking {
     return scorers_[scorer].model && scorers_[scorer].model->mapping.whole();
   }
 
+  // Made-up items have the least width that an input takes.
+  float TrialItemUs(int scorer) const noexcept override {
+    const auto& [model, feed] = scorers_[scorer];
+    if (!model || !feed.ok()) return 0;
+    int64_t wider = 1;
+    for (size_t index = 0; index < feed->inputs.size(); ++index) {
+      const Input& input = *feed->inputs[index];
+      if (!model->mapping.spec().samples.contains(input.port.name))
+        wider = std::max(wider, feed->widths[index] / input.width);
+    }
+    return static_cast<float>(model->latest_item_us * static_cast<double>(wider));
+  }
+
   void Open(const Depth& depth, int stage) override {
     const size_t most = MostItems(catalog_, depth, stage);
     StageState opened{depth.stages[stage].scorer};
@@ -138,7 +151,7 @@ class ModelRanking final : public Ranking {
   }
 
   // Null if the scorer went away before the request came.
-  const Checked* ModelOf(int stage) const { return scorers_[stages_[stage].scorer].model.get(); }
+  const Shelf::Version* ModelOf(int stage) const { return scorers_[stages_[stage].scorer].model.get(); }
 
   // Those of the slice's items that the list has.
   Rows RowsOf(const Slice& slice) {
@@ -224,7 +237,7 @@ class ModelRanking final : public Ranking {
 
 // Slices that run together.
 struct Group {
-  const Checked* model = nullptr;
+  const Shelf::Version* model = nullptr;
   std::vector<Rows> rows{};
   std::vector<Slice*> slices{};
 };
@@ -232,7 +245,16 @@ struct Group {
 void Score(const Group& group) {
   const Time due = std::ranges::max(group.slices, {}, &Slice::due)->due;
   const absl::Status scored = group.model->mapping.Score(group.rows, due);
+  group.model->looks_unrun = 0;
+  const bool was_silent = group.model->silent.exchange(absl::IsUnavailable(scored));
   if (scored.ok()) return;
+  if (absl::IsUnavailable(scored)) {
+    for (Slice* slice : group.slices) {
+      slice->status = scored;
+      slice->lost = !was_silent;
+    }
+    return;
+  }
   // Nobody can tell whose items failed the run. The host then tries each request alone.
   if (group.rows.size() > 1) throw std::runtime_error(std::string(scored.message()));
   Slice& slice = *group.slices.front();
@@ -279,7 +301,7 @@ void ModelRanker::ScoreTogether(std::span<Slice> slices) {
   for (Slice& slice : slices) {
     auto& ranking = static_cast<ModelRanking&>(*slice.ranking);
     const Rows rows = ranking.RowsOf(slice);
-    const Checked* model = ranking.ModelOf(slice.stage);
+    const Shelf::Version* model = ranking.ModelOf(slice.stage);
     if (rows.positions.empty()) continue;
     if (model == nullptr) {
       slice.status = absl::UnavailableError("the scorer has no model");

@@ -19,6 +19,8 @@ constexpr int kLooksToLoad = 4;
 constexpr int kTriesOfAMisfit = 5;
 constexpr int kMostLooksARetry = 10;
 constexpr int kRestsALoad = 50;
+// Sooner than a host's pace turns stale.
+constexpr int kLooksUnrun = 8;
 // After requests have fitted only the new file for this long.
 constexpr Duration kEarlierKept = std::chrono::hours(1);
 
@@ -36,6 +38,13 @@ absl::Status CheckNoWorse(const Checked& next, const Checked& served) {
         "it fails on made-up items; if it takes only some values, state a sample");
   }
   return absl::OkStatus();
+}
+
+void RetimeIfUnrun(const Shelf::Version& version) {
+  const bool wanted = version.used_at.load() > Now() - kLooksUnrun * Shelf::kLookPeriod;
+  if (!version.warm() || !version.mapping.whole() || !wanted || ++version.looks_unrun < kLooksUnrun) return;
+  version.looks_unrun = 0;
+  if (const std::optional<double> item_us = Retime(version)) version.latest_item_us = *item_us;
 }
 
 }  // namespace
@@ -79,6 +88,7 @@ void Shelf::Refresh() {
     if (slot.earlier && slot.served->used_at.load() > slot.earlier->used_at.load() + kEarlierKept)
       slot.earlier.reset();
     UpdateAndLog(name, slot);
+    if (slot.served) RetimeIfUnrun(*slot.served);
   }
   Publish();
   std::erase_if(versions_, [](const auto& version) { return version.use_count() == 1; });

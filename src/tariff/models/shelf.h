@@ -21,6 +21,11 @@ class Shelf {
 
     // When a request last fitted it.
     mutable std::atomic<Time> used_at = kLongAgo;
+    // Its last run was not answered.
+    mutable std::atomic<bool> silent = false;
+    // A host runs no stage that it thinks too long. So one that requests fit and do not run is timed anew.
+    mutable std::atomic<int> looks_unrun = 0;
+    mutable std::atomic<double> latest_item_us = item_us;
   };
   using VersionPtr = std::shared_ptr<const Version>;
   struct Scorer {

@@ -13,6 +13,7 @@ namespace {
 constexpr int kGrowth = 8;
 // No run follows one that took this long, and a host would size no call at several times that.
 constexpr Duration kLongRun = std::chrono::milliseconds(100);
+constexpr Duration kShortRun = std::chrono::milliseconds(1);
 // Of the scores' range. Dynamic quantization moves a score by about a hundredth of it.
 constexpr float kListEffect = 0.1F;
 constexpr float kRounding = 1e-3F;
@@ -26,6 +27,15 @@ bool DependsOnList(Exact alone, const std::vector<Exact>& among) {
   return std::abs(alone - among.front()) > kListEffect * (most - least) + kRounding * std::abs(alone);
 }
 
+// With the quicker run's time. The first of a size may compile or allocate.
+std::pair<absl::StatusOr<std::vector<Exact>>, Duration> RunTwice(const MadeUp& made_up, Time due) {
+  const Time began = Now();
+  absl::StatusOr<std::vector<Exact>> scores = made_up.Score(due);
+  const Time between = Now();
+  if (scores.ok()) scores = made_up.Score(due);
+  return {std::move(scores), std::max(std::min(between - began, Now() - between), Duration(1))};
+}
+
 absl::StatusOr<Checked> RunTrials(absl::StatusOr<Mapping> made) {
   if (!made.ok()) return made.status();
   Checked checked{*std::move(made)};
@@ -33,12 +43,7 @@ absl::StatusOr<Checked> RunTrials(absl::StatusOr<Mapping> made) {
   const int most = mapping.run_items().value_or(kMostBatchItems);
   Exact alone = 0;
   for (int items = 1;; items = std::min(items * kGrowth, most)) {
-    const MadeUp made_up(mapping, items);
-    // The first run of a size may compile or allocate.
-    absl::StatusOr<std::vector<Exact>> scores = made_up.Score();
-    const Time began = Now();
-    if (scores.ok()) scores = made_up.Score();
-    const Duration took = std::max(Now() - began, Duration(1));
+    const auto [scores, took] = RunTwice(MadeUp(mapping, items), kNever);
     if (!scores.ok()) {
       const bool guessed = std::ranges::any_of(mapping.inputs(), [&](const Input& input) {
         return input.any_width && !mapping.spec().samples.contains(input.port.name);
@@ -56,6 +61,10 @@ absl::StatusOr<Checked> RunTrials(absl::StatusOr<Mapping> made) {
       return absl::FailedPreconditionError(
           "an item's score depends on the other items. State listwise = true, or listwise = false to let "
           "requests share its runs all the same");
+    }
+    if (items == 1 || took < kShortRun) {
+      checked.short_items = items;
+      checked.short_took = took;
     }
     checked.item_us = Micros(took) / items;
     checked.gave_numbers |= !std::ranges::all_of(*scores, [](Exact score) { return std::isnan(score); });
@@ -91,6 +100,13 @@ size_t FindAxis(const ScorerSpec& spec, const std::shared_ptr<Model>& model, siz
 }
 
 }  // namespace
+
+std::optional<double> Retime(const Checked& checked) {
+  const auto [scores, took] =
+      RunTwice(MadeUp(checked.mapping, checked.short_items), Now() + kLongRun + kGrowth * checked.short_took);
+  if (!scores.ok()) return std::nullopt;
+  return checked.item_us * Micros(took) / Micros(checked.short_took);
+}
 
 absl::StatusOr<Checked> WarmUp(const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
   absl::StatusOr<Mapping> by_shapes = Mapping::Make(spec, model, {});

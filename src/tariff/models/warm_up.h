@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "tariff/models/mapping.h"
 
@@ -13,6 +14,9 @@ struct Checked {
   double item_us = 0;
   // Some score was a number.
   bool gave_numbers = false;
+  // A run that is cheap to repeat.
+  int short_items = 1;
+  Duration short_took{};
 
   bool warm() const { return item_us > 0; }
 };
@@ -21,5 +25,8 @@ struct Checked {
 // cause, if it does not fit the spec, does not give each item a score, or is plainly listwise and the spec
 // does not say.
 absl::StatusOr<Checked> WarmUp(const ScorerSpec& spec, const std::shared_ptr<Model>& model);
+
+// What `item_us` would be now, by a short run. Nothing if that fails.
+std::optional<double> Retime(const Checked& checked);
 
 }  // namespace tariff::models

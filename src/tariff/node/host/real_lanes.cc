@@ -58,7 +58,10 @@ void RealLanes::Finished(int lane, const CallOutcome& outcome) {
     const bool ran = !slice.deferred && (slice.status.ok() || outcome.ends_at_failure);
     const int scored = ran ? slice.end - slice.begin : 0;
     const size_t index = result.size();
-    result.push_back({.scored = scored, .started = start, .took = end - start, .lost = outcome.lost});
+    result.push_back({.scored = scored,
+                      .started = start,
+                      .took = end - start,
+                      .lost = outcome.lost || (slice.lost && !slice.status.ok())});
     if (index < outcome.returned.size()) result.back().returned = std::min(outcome.returned[index], scored);
     if (!slice.status.ok()) Blame(slice.status, result.back());
     start = end;

@@ -67,3 +67,9 @@ It now ends what is long overdue after every timer and write.
 
 The new code ran first in each pair, and we did not note the stolen share. In about half of the moments that remain, the second stall came between two responses that were being handed over, which no library can prevent.
 The checker excuses only the longest stall and not their sum, so it counts those as late. We have not shown that the other half cannot be avoided.
+
+## More slack at short deadlines
+
+At 50 ms the library hands a held baseline over 1.5 ms before its deadline, and a gateway keeps about 3 ms. One wait for a core is longer. We tried an eighth of the time, up to 10 ms, at both.
+In a simulation with a product of 40 ms, the share of the optimum fell from over 0.876 to 0.774, which fails `MixedDeadlines.*`. Hosts are told the same margin and plan that much less depth.
+It was not kept, and its effect on late answers was not measured. Still to try: the same slack without telling hosts, so that only the few answers that come within it lose depth.

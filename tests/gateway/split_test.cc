@@ -95,18 +95,18 @@ TEST_F(StagedGateway, PublishesItsDrawAndCountsWhatCallersRefuseForAStagedDeadli
   EXPECT_EQ(Refused(false), 0);
 }
 
-TEST(OutcomeSieve, DropsRepeatsAndAbsurdOutcomesButNotALossOfAllQuality) {
+TEST(OutcomeSieve, DropsRepeatsAndAbsurdOutcomesButNotARareLossOfAllQuality) {
   OutcomeSieve sieve;
   for (int report = 0; report < 2; ++report) {
     for (uint64_t id = 1; id <= 200; ++id) {
-      const float quality = id % 20 == 0 ? 0 : 5 + static_cast<float>(id % 7) / 1000;
+      const float quality = id % 100 == 0 ? 0 : 5 + static_cast<float>(id % 7) / 1000;
       sieve.Add({.id = id, .quality = quality, .expected = 5});
     }
   }
   sieve.Add({.id = 999, .quality = 1e6});
   const std::vector<OutcomeSieve::Outcome> sound = sieve.Take(1);
   EXPECT_EQ(sound.size(), 200U);
-  EXPECT_EQ(std::ranges::count_if(sound, [](const auto& outcome) { return outcome.quality < 2.5; }), 10);
+  EXPECT_EQ(std::ranges::count_if(sound, [](const auto& outcome) { return outcome.quality == 0; }), 2);
 }
 
 }  // namespace

@@ -45,5 +45,19 @@ TEST_F(ArmsAtAHost, APinnedRequestFallsBackOnlyToItsOwnSidesDepths) {
   EXPECT_EQ(ServeWidest(true), "wide");
 }
 
+using HoldoutAtAHost = SchedulerRig;
+
+TEST_F(HoldoutAtAHost, IsNotAnsweredAtADepthThatItsEstimateLeavesOut) {
+  Start(1, std::string("learning.holdout = { share = 0.5, depth = 'widest' }") + kCatalog);
+  item_us_["light"] = 200;
+  const auto hold_out = [&](wire::Work& work) {
+    const Catalog& catalog = pipeline().catalog();
+    OfferOnly(catalog, ~(DepthSet{1} << catalog.FindDepth("wide").value_or(1)), work);
+    work.mutable_study()->set_holdout(true);
+    work.set_fixed_depth(catalog.FindDepth("widest").value_or(kBaseline));
+  };
+  EXPECT_EQ(Serve(hold_out), "base");
+}
+
 }  // namespace
 }  // namespace tariff

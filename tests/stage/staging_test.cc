@@ -214,5 +214,23 @@ TEST(ModelTrial, NeitherItsDepthNorTheOthersPinGoesByPrice) {
   EXPECT_GT(kept[false] / answers[false], 0.99);
 }
 
+TEST(ModelTrial, WithoutTheTimeForItsModelItsUsersKeepOtherDepths) {
+  std::map<bool, double> answers;
+  std::map<bool, double> deepened;
+  sim::Options options;
+  options.edit_policy = [](wire::Policy& policy) {
+    Named(*policy.mutable_depths(), "800_large")->mutable_stages(1)->set_items(800);
+  };
+  options.on_response = [&](const Request& request, Duration, const v1::RankResponse& response) {
+    if (request.due < 7s) return;
+    ++answers[response.answer().staged()];
+    deepened[response.answer().staged()] += response.answer().depth().ends_with("none") ? 0 : 1;
+  };
+  StagedFleet fleet(Script(20s, "zipf = 0\ndisabled = ['large']" + std::string(kOneRegion)), options);
+  fleet.Stage(SetDisabled({"large"}, false), StagedFleet::Terms(10, "800_large"));
+  fleet.run().Finish();
+  EXPECT_GT(deepened[true] / answers[true], 0.6 * deepened[false] / answers[false]);
+}
+
 }  // namespace
 }  // namespace tariff::lab

@@ -120,5 +120,38 @@ TEST(StepBook, WorthThatIsBoughtAboveItsPriceIsHarm) {
               testing::HasSubstr("net worth"));
 }
 
+TEST(StepBook, AChangeToAProductThatGetsOnlyBaselinesCanPass) {
+  Random random(1);
+  ArmSums sums;
+  for (int request = 0; request < 20'000; ++request) {
+    const bool candidate = random.Uniform() < 0.05;
+    const uint32_t bucket = BucketOfUser(0, random);
+    for (const auto measure : {ArmSums::kRefusals, ArmSums::kWorth})
+      sums.Of(candidate, measure).Add(bucket, 0);
+    sums.Of(candidate, ArmSums::kNetWorth).Add(bucket, -1 - random.Uniform());
+  }
+  EXPECT_EQ(FindDoubt(Compare(sums, 0.05), DefaultTerms(180, false).limits()), "");
+}
+
+TEST(StepBook, ErrorsThatBothSidesGetRollNothingBack) {
+  const wire::Rollout terms = DefaultTerms(180, false);
+  Random random(1);
+  StepBook book;
+  for (Time now; now < Time(std::chrono::minutes(1)); now += std::chrono::seconds(1)) {
+    ArmSums sums;
+    for (int request = 0; request < 500; ++request) {
+      const bool candidate = random.Uniform() < 0.05;
+      const uint32_t bucket = BucketOfUser(0, random);
+      for (const auto measure : {ArmSums::kRefusals, ArmSums::kErrors})
+        sums.Of(candidate, measure).Add(bucket, request % 25 == 0 ? 1 : 0);
+    }
+    wire::ArmReport report;
+    report.set_id(random.Next());
+    sums.Write(report);
+    book.Add(now, terms, report);
+  }
+  EXPECT_EQ(book.Harm(terms), "");
+}
+
 }  // namespace
 }  // namespace tariff

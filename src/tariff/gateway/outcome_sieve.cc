@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kRememberedIds = 50'000;
 constexpr size_t kRememberedQualities = 1000;
+constexpr float kCredible = 10;
 
 }  // namespace
 
@@ -24,11 +25,16 @@ void OutcomeSieve::Add(const Outcome& outcome) {
 
 std::vector<OutcomeSieve::Outcome> OutcomeSieve::Take(float usual) {
   if (waiting_.empty()) return {};
-  // A change that takes all quality away must not pass for absurd.
-  const Fence fence({latest_.begin(), latest_.end()}, std::max(usual, std::abs(waiting_.front().expected)));
+  std::vector<float> qualities(latest_.begin(), latest_.end());
+  const auto middle = qualities.begin() + std::ssize(qualities) / 2;
+  std::ranges::nth_element(qualities, middle);
+  usual = std::max(usual, std::abs(*middle));
+  const Fence fence(std::move(qualities), usual);
   std::vector<Outcome> sound;
   for (Outcome outcome : std::exchange(waiting_, {})) {
-    const std::optional<float> admitted = fence.Admit(outcome.quality);
+    // The harm of a change is rare among all outcomes, and must not pass for absurd.
+    const std::optional<float> admitted =
+        std::abs(outcome.quality) <= kCredible * usual ? outcome.quality : fence.Admit(outcome.quality);
     if (!admitted) continue;
     outcome.quality = *admitted;
     sound.push_back(outcome);

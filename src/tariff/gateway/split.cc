@@ -78,6 +78,7 @@ void Split::OnResponse(const Ticket& ticket, const wire::Work& work, const v1::R
     sums->Of(ticket.candidate, measure).Add(ticket.bucket, amount);
   };
   add(ArmSums::kRefusals, response.has_answer() ? 0 : 1);
+  add(ArmSums::kErrors, response.has_error() ? 1 : 0);
   if (!response.has_answer()) return AddWorth(ticket, work, kBaseline, {}, *sums);
 
   const v1::Answer& answer = response.answer();

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cmath>
 
+#include "tariff/economy/forced_depth.h"
 #include "tariff/mesh/requests.h"
 
 namespace tariff {
@@ -71,7 +72,8 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline
   if (work.has_fixed_depth() && work.fixed_depth() < steps_.worths().size())
     FixAt(static_cast<int>(work.fixed_depth()), WhyFixed(pipeline, work));
   if (work.study().judge() && !work.has_fixed_depth()) AddJudge(work);
-  if (!fixed_) DropLeftOut(work);
+  // Only a pin overrides a caller's estimate.
+  if (!fixed_ || AssignedDepth(pipeline, work) == fixed_depth_) DropLeftOut(work);
   if (!fixed_ && work.study().holdout()) steered_ = v1::Explanation::HOLDOUT;
   if (!fixed_ && work.study().has_explored_depth()) steered_ = v1::Explanation::EXPLORED;
   if (work.has_hold_after_us()) hold_after_ = Duration(work.hold_after_us());
@@ -221,8 +223,9 @@ void Job::KeepToArm(bool candidate) {
 void Job::DropLeftOut(const wire::Work& work) {
   if (!work.study().partial()) return;
   for (int depth = 1; depth < work.gain_size(); ++depth) {
-    if (work.gain(depth) == work.gain(pipeline_.catalog().depths()[depth].parent))
-      allowed_ &= ~(DepthSet{1} << depth);
+    const float step = work.gain(depth) - work.gain(pipeline_.catalog().depths()[depth].parent);
+    // An experiment's bid gives such a depth no gain at all.
+    if (step == 0 || (fixed_ && step < 0)) allowed_ &= ~(DepthSet{1} << depth);
   }
   servable_ &= allowed_;
 }

@@ -5,6 +5,18 @@
 #include "tariff/matcher/soonest.h"
 
 namespace tariff {
+namespace {
+
+// Whether its host has the time for the match's depth, and holds it or hands it off.
+bool Reaches(Time now, std::span<const PoolView> pools, const ProductView& product, const Match& match,
+             Duration time_left) {
+  const HostView& host = pools[match.pool].hosts[match.host];
+  if (match.handoff) time_left -= Duration(match.handoff->reserved_us());
+  return (match.handoff || Has(product.On(match.pool)->DepthsOn(match.host), match.depth)) &&
+         match.cost * host.speed <= host.MostCost(time_left, host.BacklogMs(now));
+}
+
+}  // namespace
 
 void Trader::Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools,
                    std::span<const ProductView> products) {
@@ -32,8 +44,7 @@ std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> 
   }
   if (const std::optional<int> assigned = AssignedDepth(*product.pipeline, work)) {
     const std::optional<Match> match = MatchAtDepth(now, pools, product, work, time_left, *assigned);
-    if (match && (match->handoff || Has(product.On(match->pool)->DepthsOn(match->host), *assigned)))
-      return Trade{*match, std::nullopt};
+    if (match && Reaches(now, pools, product, *match, time_left)) return Trade{*match, std::nullopt};
   }
   const std::optional<int> pinned = PinnedDepth(*product.pipeline, work);
   if (affinity != nullptr && !pinned) {

@@ -28,6 +28,8 @@ class ArmSums {
     kQuality,
     kServed,
     kNetWorth,
+    // The part of `kRefusals` that got an error.
+    kErrors,
     // Covariates, which the arm cannot affect: the most worth that a depth of both arms would have had, and
     // the baseline's estimated quality. Each has the weights of the measure that it explains.
     kPossibleWorth,

@@ -46,9 +46,11 @@ void StepBook::CloseWindow(const wire::Rollout& rollout) {
   window_harm_ = FindHarm(findings, rollout.limits());
 
   // The arms share hosts, so a change that overloads those harms both alike.
-  const double refused =
-      (window_.Of(true, ArmSums::kRefusals).all().total + window_.Of(false, ArmSums::kRefusals).all().total) /
-      (window_.Requests(true) + window_.Requests(false));
+  const auto total = [&](ArmSums::Measure measure) {
+    return window_.Of(true, measure).all().total + window_.Of(false, measure).all().total;
+  };
+  const double refused = (total(ArmSums::kRefusals) - total(ArmSums::kErrors)) /
+                         (window_.Requests(true) + window_.Requests(false));
   const bool unusual = rollout.limits().has_refusals() &&
                        refused > rollout.usual_refusals() + kRuledOut * rollout.limits().refusals();
   refusing_ = unusual ? refusing_ + 1 : 0;

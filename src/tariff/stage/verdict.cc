@@ -105,8 +105,9 @@ std::vector<Check> Checks(const wire::Findings& findings, const wire::Rollout::L
   if (limits.has_worth() && findings.has_worth()) add_fall("worth", findings.worth(), limits.worth());
   // A candidate that bids more takes lane time from the rest, which it cannot once all users have it.
   if (limits.has_worth() && findings.has_net_worth()) {
+    const double paid = findings.worth().rest() - findings.net_worth().rest();
     checks.push_back({"net worth", findings.net_worth(), -rise(findings.net_worth()),
-                      limits.worth() * std::abs(findings.worth().rest())});
+                      limits.worth() * std::max(std::abs(findings.worth().rest()), paid)});
   }
   if (limits.has_quality() && findings.has_quality())
     add_fall("quality", findings.quality(), limits.quality());
@@ -157,8 +158,10 @@ std::string FindHarm(const wire::Findings& findings, const wire::Rollout::Limits
 std::string FindDoubt(const wire::Findings& findings, const wire::Rollout::Limits& limits) {
   if (!findings.refusals().has_margin()) return "requests from more users, about 40 on each side";
   for (const Check& check : Checks(findings, limits)) {
+    // Lane time is noisy, and users do not feel it, so net worth need only seem within its limit.
     const bool cleared = check.figure.has_margin() && check.harm <= check.limit &&
-                         check.harm + check.figure.margin() <= kRuledOut * check.limit;
+                         (check.harm + check.figure.margin() <= kRuledOut * check.limit ||
+                          &check.figure == &findings.net_worth());
     if (!cleared && &check.figure != &findings.quality())
       return absl::StrFormat("more traffic, to rule out worse %s", check.name);
   }

@@ -10,4 +10,4 @@
 
 **Cost.** While coordinators are split evenly between two stores, nobody plans or takes a change.
 
-**Test.** `TwoStores.*`, and `model/histories.pml`.
+**Test.** `TwoStores.*`, `LoneCoordinator.CountsNoColleague*`, and `model/histories.pml`.

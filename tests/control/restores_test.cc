@@ -73,10 +73,11 @@ TEST_F(Restores, OneThatDoesNotSayWhatItSawIsRejected) {
 TEST_F(Restores, OfTheCurrentVersionLeaveACappedFleetItsAllowance) {
   const Version cut{SetBudget(0.5)};
   RunFor(8s);
+  const uint64_t epoch = store().newest()->plan().epoch();
   ASSERT_TRUE(RestoreCopy(cut).has_changed());
-  Restart({All(Kind::kHost)[0]});
-  EXPECT_GT(LeastAllowanceOver(3s), 0.35);
-  EXPECT_GT(LeastAllowanceOver(6s), 0.45);
+  EXPECT_EQ(store().newest()->plan().epoch(), epoch) << "a new planner would have to outwait the leases";
+  EXPECT_THAT(store().newest()->state().DebugString(), testing::Not(HasSubstr("/unknown")));
+  EXPECT_GT(LeastAllowanceOver(9s), 0.45);
 }
 
 TEST_F(Restores, OneThatFailsLeavesThePlannerInOffice) {

@@ -5,6 +5,7 @@
 #include "control/paper_fleet.h"
 #include "tariff/control/coordinator.h"
 #include "tariff/mesh/mesh_role.h"
+#include "tariff/policy/lineage.h"
 
 namespace tariff {
 namespace {
@@ -164,6 +165,34 @@ TEST_F(LoneCoordinator, AcknowledgesAChangeOnlyOnceItIsStored) {
   writes_[0].done(now_, absl::OkStatus());
   ASSERT_EQ(sent_.size(), 1);
   EXPECT_EQ(sent_[0].admin_response().changed().version(), 5);
+}
+
+TEST_F(LoneCoordinator, CountsNoColleagueOfAnotherHistoryAsHoldingAChange) {
+  coordinator_ = MakeCoordinator({.name = "only", .region = "east", .peers = {"a:1", "b:1"}}, *this, *this);
+  coordinator_->Start(now_);
+  FinishRead(At(4));
+  now_ += kWarmUp;
+  ConnectColleague(At(4));
+  const auto colleague_holds = [&](const wire::LineageTip& tip) {
+    wire::Message message;
+    message.mutable_beat()->set_version(tip.version());
+    message.mutable_beat()->set_echo_us(Stamp(now_));
+    *message.mutable_beat()->mutable_tip() = tip;
+    coordinator_->OnMessage(now_, kLink, std::move(message));
+    return std::ranges::any_of(sent_, &wire::Message::has_admin_response);
+  };
+  colleague_holds(TipOf(At(4)->state()));
+  AskForCut(Credential::Kind::kOperator, LinkId{99});
+  ASSERT_EQ(writes_.size(), 1);
+  writes_[0].done(now_, absl::OkStatus());
+  const wire::LineageTip own = TipOf(writes_[0].next->state());
+  wire::LineageTip other = own;
+  other.set_run(own.run() + 1);
+  wire::LineageTip only_plans;
+  only_plans.set_version(9);
+  EXPECT_FALSE(colleague_holds(other));
+  EXPECT_FALSE(colleague_holds(only_plans));
+  EXPECT_TRUE(colleague_holds(own));
 }
 
 TEST_F(LoneCoordinator, WritesAChangeAgainAsSoonAsAPlanHasBeatenIt) {

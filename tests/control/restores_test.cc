@@ -1,5 +1,6 @@
 // Operators' restores that are late, doubled, failed, or timed by wrong clocks.
 #include <map>
+#include <set>
 
 #include "control/small_fleet.h"
 #include "tariff/mesh/mesh_role.h"
@@ -204,6 +205,52 @@ TEST_F(CoordinatorsWithDisks, RefillAStoreThatWentBackWhileEveryNodeRestarted) {
   }
   EXPECT_EQ(StoredBudget(), 0.5);
   EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
+}
+
+class DisksInTurmoil : public CoordinatorsWithDisks, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, DisksInTurmoil, testing::Range(1, 101));
+
+// The store goes back to any of its former disks, while any nodes restart.
+TEST_P(DisksInTurmoil, EveryAcknowledgedChangeIsStoredOrOfferedToTheOperator) {
+  Random random(static_cast<uint64_t>(GetParam()));
+  std::vector<std::vector<SnapshotPtr>> disks = {store().versions()};
+  const auto missing = std::make_shared<std::set<std::string>>();
+  for (int step = 0; step < 30; ++step) {
+    const uint64_t fault = random.Next() % 8;
+    if (fault < 4) {
+      wire::AdminRequest request;
+      const std::string name = "cap" + std::to_string(step);
+      request.mutable_change()->set_id(random.Next());
+      request.mutable_change()->mutable_set_cap()->set_name(name);
+      request.mutable_change()->mutable_set_cap()->set_share(0.99);
+      run_.Ask(request, [missing, name](Time, const wire::AdminResponse& response) {
+        if (response.has_changed()) missing->insert(name);
+      });
+    } else if (fault == 4) {
+      Cut([node = coordinators_[random.Next() % coordinators_.size()]](NodeId a, NodeId) {
+        return a == node;
+      });
+    } else {
+      disks.push_back(store().versions());
+      store().Rewind(0);
+      for (const SnapshotPtr& version : disks[random.Next() % disks.size()]) store().Restore(version);
+      std::vector<NodeId> restarted = AllNodes();
+      std::erase_if(restarted, [&](NodeId) { return fault == 5 && random.Uniform() < 0.3; });
+      Restart(restarted);
+    }
+    RunFor(FromSeconds(3 * random.Uniform()));
+  }
+  Heal();
+  RunFor(15s);
+  std::vector<SnapshotPtr> copies = {store().newest()};
+  for (const NodeId node : coordinators_) {
+    if (StatusAt(node).store_awaits().find("the other history") != std::string::npos)
+      copies.push_back(Node(node).snapshot());
+  }
+  for (const SnapshotPtr& copy : copies) {
+    for (const auto& cap : copy->policy().power_caps()) missing->erase(cap.name());
+  }
+  EXPECT_THAT(*missing, testing::IsEmpty());
 }
 
 }  // namespace

@@ -125,6 +125,26 @@ TEST_F(Signers, ACoordinatorThatRestartsAloneSignsTheRoutersVersionAgain) {
   EXPECT_TRUE(HostComesBack(5s));
 }
 
+TEST_F(Signers, ACoordinatorThatRestartsAloneSignsItThoughALaterOneWasNeverReleased) {
+  Trial& trial = Begin(8s, R"({ at_s = 2, do = "pause", role = "control", region = "west" },
+                              { at_s = 2, do = "pause", role = "control", region = "north" },
+                              { at_s = 3, for_s = 0.5, do = "kill", role = "control", region = "east" })");
+  trial.run().RunUntil(2100ms);
+  const NodeId coordinator = trial.Find(Kind::kCoordinator);
+  trial.engine().Call(coordinator, [&](Time now) {
+    wire::Message message;
+    wire::ChangeRequest& change = *message.mutable_admin_request()->mutable_change();
+    change.mutable_budget()->set_share(0.99);
+    constexpr LinkId kOperator{1 << 30};
+    trial.run().fleet().role(coordinator)->OnOpen(now, kOperator, {Credential::Kind::kOperator, "ann"});
+    trial.run().fleet().role(coordinator)->OnMessage(now, kOperator, std::move(message));
+  });
+  trial.run().RunUntil(5s);
+  ASSERT_EQ(trial.run().fleet().store().newest()->policy().fleet_budget(), 0.99);
+  at_hosts_ = first_six_;
+  EXPECT_TRUE(HostComesBack(5s));
+}
+
 // They have no version to sign, and a router's copy may be the work of the key that is being revoked.
 using KnownBugSigners = Signers;
 TEST_F(KnownBugSigners, CoordinatorsThatAllRestartWithoutTheStoreCannotReplaceARevokedSignature) {

@@ -30,7 +30,8 @@ MeshCoordinator::MeshCoordinator(CoordinatorConfig config, Network& network, Sto
       store_(store, config_.new_fleet,
              {[this](Time now, uint64_t identity) { return quorum_.CheckShared(now, identity); },
               [this](Time now, const SnapshotPtr& first) { TakeUpSaved(now, *first); },
-              [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); }}),
+              [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); },
+              [this] { return quorum_.released(); }}),
       quorum_(*this, network, config_.name, config_.region, config_.peers.size()),
       learning_(*this, store, config_.name, config_.learning),
       desk_(network, store, store_, quorum_, learning_, reports_),
@@ -80,6 +81,7 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
     return Refuse(now, peer.link,
                   absl::StrCat("it has version ", Number(peer.version), ", which the store lacks"));
   }
+  if (message.has_beat()) SeekReleased(now, peer);
   if (message.has_holding()) return OnHolding(now, peer, message);
   if (message.has_read_request()) return OnReadRequest(now, peer.link, message.read_request());
   if (message.has_cell_report()) return OnCellReport(now, *message.mutable_cell_report());
@@ -87,6 +89,17 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
   if (!peer.Is(wire::Hello::RELAY)) return;
   if (message.has_control()) OnRelayed(now, *message.mutable_control());
   if (message.has_gateway_list()) gateway_lists_.OnRelayList(peer, message.gateway_list());
+}
+
+// A coordinator that has restarted and cannot release the stored version must still be able to sign the
+// routers'.
+void MeshCoordinator::SeekReleased(Time now, Peer& router) {
+  if (quorum_.released() || router.version == Version{} || router.version >= version() ||
+      router.recalled_at != kNever ||
+      now < std::max(started_at_ + Quorum::kWordLasts, sought_at_ + kBeatPeriod))
+    return;
+  sought_at_ = now;
+  Recall(now, router);
 }
 
 // A version that it took after its hello is judged by its reports, since one that is only a moment ahead

@@ -77,6 +77,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
       if (restored && restored->state().fleet() == state->state().fleet()) OnPeerState(now, state);
       return;
     }
+    if (WasReleased(*state)) return quorum_.NoteReleased(state);
     if (AccountsFor(*state, *snapshot())) return OnPeerState(now, state);
     // The store has only to pass its number.
     if (Replaces(snapshot()->state(), TipOf(state->state()))) return store_.Weigh(now, state);
@@ -130,6 +131,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   bool SharesWithBeats() const { return wide() && swept_at() > ticked_at_; }
   bool FollowsPlanner(Time now) const { return wide() && HearsPlanner(now); }
   bool IsSpare(Time now, const Peer& link) const;
+  void SeekReleased(Time now, Peer& router);
   bool IsAhead(Time now, const Peer& router);
   void OnColleagueMessage(Time now, const Peer& peer, wire::Message& message);
   void OnCellReport(Time now, wire::CellReport& report);
@@ -231,6 +233,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   Time warm_at_;
   // Until routers have spoken, nothing shows that the store has not gone back.
   Time first_report_at_ = kNever;
+  Time sought_at_ = kLongAgo;
   Time shown_at_ = kLongAgo;
   Time tick_at_ = kNever;
   Time ticked_at_;

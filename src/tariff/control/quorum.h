@@ -37,6 +37,10 @@ class Quorum {
 
   // The newest version that routers may have, or null.
   const SnapshotPtr& released() const { return released_; }
+  // One that was released before this process began.
+  void NoteReleased(const SnapshotPtr& version) {
+    if (!released_) released_ = version;
+  }
   // Whether it hears enough colleagues to release a version, and to finish a poll.
   bool CanRelease(Time now) const;
   bool CanPoll(Time now) const;

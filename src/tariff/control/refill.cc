@@ -144,8 +144,9 @@ std::optional<wire::State> Refill::StoreRoutersCopy() const {
 wire::State Refill::Refilled(const Snapshot& kept) const {
   const Version stored = store_.Behind().value_or(Version{});
   wire::State state = RestoredState(kept.state(), Version{Number(Highest()) + kLostVersions});
-  // Another planner has leased meanwhile.
-  if (store_.last_read() && store_.last_read()->plan().epoch() > kept.plan().epoch())
+  // Another planner has leased meanwhile, or plans may have followed the change that a coordinator saved.
+  if (store_.last_read() &&
+      (store_.last_read()->plan().epoch() > kept.plan().epoch() || kept.version() == store_.recalled()))
     DoubtFloors(store_.last_read()->policy(), state);
   EnterInHistory(
       state, config_.name,

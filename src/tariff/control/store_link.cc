@@ -234,6 +234,7 @@ void StoreLink::Write(Time now, VersionId expected, wire::State next, Store::Cal
   if ((stored_fleet_ != next.fleet() && stored_fleet_ != 0) ||
       !hooks_.check_shared(now, store_.identity()).ok())
     return done(now, absl::AbortedError("the store is not known to be this fleet's"));
+  if (const SnapshotPtr released = hooks_.released()) next.set_released_digest(released->packing().digest());
   const absl::StatusOr<SnapshotPtr> made = Snapshot::Make(std::move(next), known_);
   if (!made.ok()) return done(now, made.status());
   store_.Swap(expected, *made, [this, next = *made, done = std::move(done)](Time at, absl::Status status) {

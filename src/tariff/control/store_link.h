@@ -27,6 +27,8 @@ class StoreLink {
     // Comes before a stored version is judged, while none is known.
     Store::Callback<SnapshotPtr> before_first;
     Store::Callback<SnapshotPtr> on_version;
+    // The newest version that routers may have, or null.
+    std::function<SnapshotPtr()> released;
   };
 
   StoreLink(Store& store, uint64_t new_fleet, Hooks hooks)
@@ -79,6 +81,8 @@ class StoreLink {
   Time behind_since() const { return behind_since_; }
   // The newest version that the coordinator has from any source, or null.
   const SnapshotPtr& known() const { return known_; }
+  // That of one which it had before this process began, and which the store then lacked. Otherwise 0.
+  Version recalled() const { return recalled_; }
   void Know(SnapshotPtr newest);
   // A number that no other call, and no other process, draws.
   uint64_t Draw(Time now);
@@ -120,7 +124,6 @@ class StoreLink {
   // The last usable answer showed that the store was not behind. A call that fails leaves it as it is.
   bool matched_ = false;
   SnapshotPtr known_;
-  // One that the coordinator had before this process began.
   Version recalled_{};
   // The newest that it has handed over.
   VersionId seen_;

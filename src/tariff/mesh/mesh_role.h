@@ -150,6 +150,11 @@ class MeshRole : public virtual Role {
   virtual void OnPeerState(Time now, SnapshotPtr snapshot) { Adopt(now, std::move(snapshot)); }
   // A coordinator or relay asks a router for its version, and is handed it if a coordinator has signed it.
   void Recall(Time now, Peer& router);
+  // A copy that this node's own version names needs no signature.
+  bool WasReleased(const Snapshot& copy) const {
+    return snapshot_ && !copy.state().slice() &&
+           copy.packing().digest() == snapshot_->state().released_digest();
+  }
   virtual void OnHandedBack(Time /*now*/, const SnapshotPtr& /*snapshot*/) {}
   // What to send a peer that is behind, or null. By default, the whole state to all but hosts.
   virtual SnapshotPtr StateFor(const Peer& peer) const;

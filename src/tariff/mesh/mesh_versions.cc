@@ -33,9 +33,11 @@ void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
   if (peer != nullptr && (peer->recalled_at != kNever ||
                           (peer->Is(wire::Hello::RELAY) && self_.kind() == wire::Hello::COORDINATOR))) {
     if (snapshot->state().slice() || (snapshot_ && snapshot->state().fleet() != self_.fleet()) ||
-        !signatures_.Verify(*snapshot, snapshot->signature()).ok()) {
-      // A relay may have trusted the signer when it got the copy.
-      if (peer->recalled_at == kNever) return;
+        (!WasReleased(*snapshot) && !signatures_.Verify(*snapshot, snapshot->signature()).ok())) {
+      // The signer may have been trusted when a relay got the copy, or when an earlier version was released.
+      if (peer->recalled_at == kNever ||
+          (snapshot->version() < version() && AccountsFor(*snapshot_, *snapshot)))
+        return;
       return Refuse(now, link, "no coordinator of this fleet vouches for the version that it handed back");
     }
     return OnHandedBack(now, snapshot);

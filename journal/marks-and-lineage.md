@@ -40,3 +40,6 @@ The fleet takes that for the restore itself, which is also what the operator has
 | At a cold start, ask every member of etcd. | No start while one is down, and `--store` may name a load balancer. |
 | Save every version. | A flush on the coordinator's thread for each plan. |
 | Save each change, and use the file only if the store lacks it. | Taken. An ordinary restart is just as it was. Plans since the last change can still be lost, so after such a fault and a restart of all nodes, a host can state a lower number for the same policy. |
+
+We first left an empty store to start a new fleet, since it names none to look up. An independent, model-run check lost a cap that way at once. So the folder also says which fleet
+last had this coordinator's name, authority and prefix.

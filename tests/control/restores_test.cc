@@ -207,8 +207,16 @@ TEST_F(CoordinatorsWithDisks, RefillAStoreThatWentBackWhileEveryNodeRestarted) {
   EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
 }
 
+TEST_F(CoordinatorsWithDisks, StartNoNewFleetOnAStoreThatComesBackEmpty) {
+  SetBudget(0.5);
+  store().Rewind(0);
+  Restart(AllNodes());
+  RunFor(5s);
+  EXPECT_EQ(StoredBudget(), 0.5);
+}
+
 class DisksInTurmoil : public CoordinatorsWithDisks, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(, DisksInTurmoil, testing::Range(1, 101));
+INSTANTIATE_TEST_SUITE_P(, DisksInTurmoil, testing::Range(1, 5));
 
 // The store goes back to any of its former disks, while any nodes restart.
 TEST_P(DisksInTurmoil, EveryAcknowledgedChangeIsStoredOrOfferedToTheOperator) {

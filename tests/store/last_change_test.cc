@@ -16,8 +16,15 @@ TEST(LastChange, IsKeptForEachCoordinatorAndFleetAndIgnoredIfDamaged) {
   EXPECT_EQ(MarkOf(open("east/0").Load(3)), "a cap");
   EXPECT_EQ(open("east/0").Load(4), nullptr);
   EXPECT_EQ(open("east/1").Load(3), nullptr);
+  EXPECT_EQ(open("east/0").LastFleet(), 3);
+  StoreAccess elsewhere;
+  elsewhere.prefix = "/other/";
+  EXPECT_EQ(LastChange::Open(folder, "east/0", elsewhere)->LastFleet(), 0);
 
-  const std::filesystem::path file = *std::filesystem::directory_iterator(folder);
+  std::filesystem::path file;
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+    if (entry.path().extension() == ".version") file = entry;
+  }
   std::string bytes = ReadFile(file).value();
   bytes[bytes.size() / 2] ^= 1;
   ASSERT_TRUE(WriteFile(file, bytes).ok());

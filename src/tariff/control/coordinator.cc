@@ -29,7 +29,7 @@ MeshCoordinator::MeshCoordinator(CoordinatorConfig config, Network& network, Sto
       config_(std::move(config)),
       store_(store, config_.new_fleet,
              {[this](Time now, uint64_t identity) { return quorum_.CheckShared(now, identity); },
-              [this](Time now, const SnapshotPtr& first) { TakeUpSaved(now, *first); },
+              [this](Time now, const SnapshotPtr& first) { TakeUpSaved(now, first); },
               [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); },
               [this] { return quorum_.released(); }}),
       quorum_(*this, network, config_.name, config_.region, config_.peers.size()),
@@ -216,15 +216,16 @@ void MeshCoordinator::OnPeerState(Time now, SnapshotPtr state) {
 }
 
 // It then acts as if it had never been restarted.
-void MeshCoordinator::TakeUpSaved(Time now, const Snapshot& first) {
-  const SnapshotPtr saved = config_.load ? config_.load(first.state().fleet()) : nullptr;
-  if (saved && SurelyLacks(first.state(), TipOf(saved->state()))) Adopt(now, saved);
+void MeshCoordinator::TakeUpSaved(Time now, const SnapshotPtr& first) {
+  const SnapshotPtr saved =
+      config_.load ? config_.load(first ? std::optional(first->state().fleet()) : std::nullopt) : nullptr;
+  if (saved && (!first || SurelyLacks(first->state(), TipOf(saved->state())))) Adopt(now, saved);
 }
 
 void MeshCoordinator::TakeOffer(Time now) {
   if (!offered_ || (!snapshot() && !store_.EverReached() && now - started_at_ < kStoreFirst)) return;
   const SnapshotPtr offered = std::exchange(offered_, nullptr);
-  if (!snapshot()) TakeUpSaved(now, *offered);
+  if (!snapshot()) TakeUpSaved(now, offered);
   if (store_.IsFork(*offered)) {
     ShowVersion(now);
   } else {

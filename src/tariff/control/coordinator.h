@@ -29,9 +29,10 @@ struct CoordinatorConfig {
   std::function<int64_t()> unix_ms{};
   // How the learner's rounds and the planner's large solutions run. A daemon gives them threads.
   std::launch learning = std::launch::deferred;
-  // If it has a disk: these keep the version of its last change, and give that of a fleet, or null.
+  // If it has a disk: these keep the version of its last change, and give that of a fleet, or null. An empty
+  // store names no fleet.
   std::function<void(const Snapshot&)> save{};
-  std::function<SnapshotPtr(uint64_t fleet)> load{};
+  std::function<SnapshotPtr(std::optional<uint64_t> fleet)> load{};
 };
 
 // Passes versions down, sums reports up, answers operators, and plans while it is the elected one.

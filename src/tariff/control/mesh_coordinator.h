@@ -146,7 +146,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     election_.Restart(now);
     warm_at_ = now + kWarmUp;
   }
-  void TakeUpSaved(Time now, const Snapshot& first);
+  void TakeUpSaved(Time now, const SnapshotPtr& first);
   void TakeOffer(Time now);
   // Only higher numbers are offered unasked. Its colleagues can now refill the store, or stop writing to it.
   void ShowVersion(Time now) {

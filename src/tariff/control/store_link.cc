@@ -93,7 +93,7 @@ uint64_t StoreLink::Draw(Time now) {
 }
 
 void StoreLink::BeforeFirst(Time now, const SnapshotPtr& stored) {
-  if (known_ || !stored) return;
+  if (known_) return;
   hooks_.before_first(now, stored);
   recalled_ = IdOf(known_).number;
 }

@@ -24,7 +24,7 @@ class StoreLink {
   struct Hooks {
     // Fails if the coordinator must not use the store of this identity.
     std::function<absl::Status(Time, uint64_t)> check_shared;
-    // Comes before a stored version is judged, while none is known.
+    // Comes before a stored version, or null for an empty store, is judged, while none is known.
     Store::Callback<SnapshotPtr> before_first;
     Store::Callback<SnapshotPtr> on_version;
     // The newest version that routers may have, or null.

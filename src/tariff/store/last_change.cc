@@ -34,6 +34,7 @@ absl::StatusOr<LastChange> LastChange::Open(const fs::path& folder, const std::s
   LastChange disk;
   disk.folder_ = folder.empty() ? DefaultFolder(store) : folder;
   disk.coordinator_ = coordinator;
+  disk.store_ = store;
   if (disk.folder_.empty()) return disk;
   std::error_code error;
   fs::create_directories(disk.folder_, error);
@@ -51,10 +52,21 @@ fs::path LastChange::FileOf(uint64_t fleet) const {
                                 absl::Hex(Checksum(coordinator_), absl::kZeroPad8), ".version");
 }
 
+fs::path LastChange::FleetFile() const {
+  const std::string place =
+      absl::StrCat(coordinator_, "\n", store_.prefix, "\n", ReadFile(store_.certs / "ca.crt").value_or(""));
+  return folder_ / absl::StrCat(absl::Hex(Checksum(place), absl::kZeroPad8), ".fleet");
+}
+
+uint64_t LastChange::LastFleet() const {
+  return folder_.empty() ? 0 : NumberIn(ReadFile(FleetFile()).value_or(""), "").value_or(0);
+}
+
 void LastChange::Save(const Snapshot& version) const {
   if (folder_.empty()) return;
-  const absl::Status written =
-      WriteDurably(FileOf(version.state().fleet()), Sealed(version.Record(), Number(version.version())));
+  const uint64_t fleet = version.state().fleet();
+  absl::Status written = WriteDurably(FileOf(fleet), Sealed(version.Record(), Number(version.version())));
+  if (written.ok() && LastFleet() != fleet) written = WriteDurably(FleetFile(), Digits(fleet));
   if (!written.ok()) spdlog::error("the last change is not saved: {}", std::string(written.message()));
 }
 

@@ -20,13 +20,17 @@ class LastChange {
   // Both log a failure. The store still has the change, so the coordinator goes on.
   void Save(const Snapshot& version) const;
   SnapshotPtr Load(uint64_t fleet) const;
+  // The last one that it has saved under the same authority and prefix, or 0.
+  uint64_t LastFleet() const;
 
  private:
+  std::filesystem::path FleetFile() const;
   std::filesystem::path FileOf(uint64_t fleet) const;
 
   // Empty if nothing is kept.
   std::filesystem::path folder_;
   std::string coordinator_;
+  StoreAccess store_;
 };
 
 }  // namespace tariff::store

@@ -39,7 +39,9 @@ absl::Status RunCoordinator(Node& node, CoordinatorOptions options) {
       store::LastChange::Open(options.data, options.role.name, options.store);
   if (!disk.ok()) return disk.status();
   options.role.save = [&](const Snapshot& version) { disk->Save(version); };
-  options.role.load = [&](uint64_t fleet) { return disk->Load(fleet); };
+  options.role.load = [&](std::optional<uint64_t> fleet) {
+    return disk->Load(fleet ? *fleet : disk->LastFleet());
+  };
   // So that all coordinators can be given the same list.
   std::erase(options.role.peers, options.listen);
   options.role.seed = node.seed();

@@ -52,7 +52,7 @@ class ForkedStore : public SmallFleet {
     request.mutable_change()->mutable_budget()->set_share(share);
     return Ask(request).changed().version();
   }
-  void Fork(int lost_changes) {
+  void Fork(int lost_changes, bool hosts_too = false) {
     Change(0.9);
     const size_t old_disk = store().versions().size();
     for (int step = 1; step <= lost_changes; ++step) Change(step == lost_changes ? 0.8 : 0.9 - step * 0.001);
@@ -62,6 +62,7 @@ class ForkedStore : public SmallFleet {
     std::vector<NodeId> restarted(coordinators_.begin(), coordinators_.end() - 1);
     for (const Kind kind : {Kind::kMatcher, Kind::kGateway})
       std::ranges::copy(All(kind), back_inserter(restarted));
+    if (hosts_too) std::ranges::copy(All(Kind::kHost), back_inserter(restarted));
     for (const NodeId node : paused_) {
       std::erase(restarted, node);
       engine().Pause(node);
@@ -126,8 +127,7 @@ TEST_P(ForkedStoreThatLost, TakesBackTheLostChangesIfTheOperatorKeepsThose) {
 }
 
 TEST_F(ForkedStore, TakesNoChangeAndGoesOnLeasingUntilTheOperatorHasChosen) {
-  Fork(30);
-  Restart(All(Kind::kHost));
+  Fork(30, /*hosts_too=*/true);
   ASSERT_GT(Change(0.7), 0);
   engine().Resume(late_);
   RunFor(15s);

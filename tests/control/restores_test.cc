@@ -180,7 +180,7 @@ struct Disks {
     options.parts.coordinator = [this](CoordinatorConfig config, Network& network, Store& store) {
       SnapshotPtr& disk = saved[config.name];
       config.save = [&disk](const Snapshot& version) { disk = Snapshot::Make(version.state()).value(); };
-      config.load = [&disk](uint64_t) { return disk; };
+      config.load = [&disk](std::optional<uint64_t>) { return disk; };
       return MakeCoordinator(std::move(config), network, store);
     };
     return options;

@@ -194,7 +194,8 @@ void MeshCoordinator::DoRound(Time now) {
   if (writing_ || draining_) return;
   if (store_.Behind()) {
     // A colleague's state that is on offer may be newer.
-    std::optional<wire::State> next = offered_ || !reaches_store ? std::nullopt : refill_.Propose(now);
+    std::optional<wire::State> next =
+        offered_ || store_.TriedToReplace() ? std::nullopt : refill_.Propose(now);
     if (!next) return;
     tenure_.Claim(*next);
     rolls_.Sign(now, *next);

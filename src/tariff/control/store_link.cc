@@ -149,6 +149,7 @@ void StoreLink::OnRead(Time now, const SnapshotPtr& stored, Version known,
                        const std::vector<SnapshotPtr>& rivals) {
   reached_at_ = now;
   last_read_ = stored;
+  replaced_ = false;
   BeforeFirst(now, stored);
   const bool conflicts = stored && Conflicts(*stored);
   const bool lacks_known = !stored || conflicts || found_.number < std::max(known, recalled_) ||
@@ -222,12 +223,8 @@ void StoreLink::Swap(Time now, Version expected, wire::State next, Store::Callba
 
 void StoreLink::Replace(Time now, wire::State next, Store::Callback<absl::Status> done) {
   next.set_mark(Draw(now));
-  Write(now, behind_ ? found_ : IdOf(known_), std::move(next),
-        [this, done = std::move(done)](Time at, const absl::Status& status) {
-          if (!absl::IsAborted(status) && !absl::IsFailedPrecondition(status)) return done(at, status);
-          // As a rule a colleague has come first, and another attempt would be in vain.
-          Read(at, [done, status](Time then, const absl::StatusOr<SnapshotPtr>&) { done(then, status); });
-        });
+  replaced_ = true;
+  Write(now, behind_ ? found_ : IdOf(known_), std::move(next), std::move(done));
 }
 
 void StoreLink::Write(Time now, VersionId expected, wire::State next, Store::Callback<absl::Status> done) {

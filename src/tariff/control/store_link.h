@@ -43,6 +43,8 @@ class StoreLink {
   // Stores a refill or a restore: over what the last read found if the store is behind, and else over the
   // known version.
   void Replace(Time now, wire::State next, Store::Callback<absl::Status> done);
+  // Whether that has been tried since the last read. If it failed, a colleague has as a rule come first.
+  bool TriedToReplace() const { return replaced_; }
   // Starts the reads that are waiting, and a probe if one is due.
   void Tick(Time now);
   // It shares the probing with so many coordinators in all.
@@ -133,6 +135,7 @@ class StoreLink {
   SnapshotPtr last_read_;
   // Of that, or of a false start.
   VersionId found_;
+  bool replaced_ = false;
   std::optional<Version> behind_;
   Time behind_since_ = kNever;
 };

@@ -347,6 +347,17 @@ TEST_F(LeaseRules, AFloorIsLowerFromWhenThatIsProposed) {
   EXPECT_DOUBLE_EQ(a_.Pool(now_ + kLeaseTerm), proposed * kCap);
 }
 
+TEST_F(LeaseRules, AFloorRisesOnlyOnceNoRefillCanLoseThat) {
+  Settle(kEscrowTerm + 1s, kCap, 0.1 * kCap);
+  const wire::Floors released = Listing({{"a", 0.1}});
+  giver_.KeepTo(std::vector{&released});
+  Settle(1s, kCap, kCap / 2);
+  EXPECT_DOUBLE_EQ(a_.Pool(now_ + kLeaseTerm), 0.1 * kCap);
+  giver_.KeepTo({});
+  Settle(1s, kCap, kCap / 2);
+  EXPECT_DOUBLE_EQ(a_.Pool(now_ + kLeaseTerm), kCap / 2);
+}
+
 TEST_F(LeaseRules, NoHostIsAdmittedToAFloorThatIsNotStored) {
   deposits_arrive_ = false;
   giver_.OnVersion(now_, kCap, Listing({{"a", 0.1}, {"b", 0}}));

@@ -39,8 +39,9 @@ class FormedFleet : public testing::Test {
   }
 
   // The matcher's name begins with its region. Each letter names a host, and a capital one that is silent.
-  void Report(const std::string& matcher, const std::string& hosts) {
+  void Report(const std::string& matcher, const std::string& hosts, bool leaving = false) {
     wire::CellReport report;
+    report.set_leaving(leaving);
     report.set_matcher(matcher);
     report.set_region(matcher.substr(0, 4));
     report.set_cell("rack");
@@ -196,6 +197,14 @@ TEST_F(FormedFleet, OnlyASilentRegionsFloorIsFreed) {
   EXPECT_DOUBLE_EQ(HeldFloors(state)[0].lanes, 3);
 }
 
+TEST_F(FormedFleet, AMatcherThatHasLeftGetsNoOpeningFloor) {
+  Report("west-1", "abcd");
+  Report("west-2", "", /*leaving=*/true);
+  policy_.set_fleet_budget_lanes(3);
+  Apply();
+  EXPECT_NEAR(HeldFloors(snapshot_->state()).at(0).lanes, 3, 1e-3);
+}
+
 TEST_F(FormedFleet, ARetiredMatcherIsNoLongerMissed) {
   Report("west-1", "abc");
   Report("east-1", "a");
@@ -210,7 +219,7 @@ TEST_F(FormedFleet, ARetiredMatcherIsNoLongerMissed) {
   Retire("east", state);
   snapshot_ = Snapshot::Make(state).value();
   ASSERT_EQ(View().matchers.size(), 1);
-  EXPECT_EQ(reports_.MissingMatchers(now_).at(0)->matcher(), "west-1");
+  EXPECT_EQ(View().matchers.at(0).report->matcher(), "west-1");
 }
 
 TEST_F(FormedFleet, AShareOfNoHostsIsRefused) {

@@ -347,7 +347,7 @@ TEST(SilentPart, ThoseCountByTheHostBudgetThatTheyHave) {
   EXPECT_LE(trial.MostLanes(12s, 18s), 1.05 * 5);
 }
 
-TEST(KnownBugOfFirstCuts, APartOfARegionThatNoCoordinatorHasHeardIsNotMadeUpFor) {
+TEST(SilentPart, ThatNoCoordinatorHasHeardIsMadeUpForAtAFirstCut) {
   SplitShard trial(4);
   const std::vector<NodeId> coordinators = trial.run().fleet().layout().Find(Kind::kCoordinator);
   for (const NodeId node : coordinators) trial.engine().Kill(node);
@@ -355,7 +355,7 @@ TEST(KnownBugOfFirstCuts, APartOfARegionThatNoCoordinatorHasHeardIsNotMadeUpFor)
   trial.Until(12s);
   trial.Edit(CapAt(6));
   trial.run().Finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(trial.MostLanes(15s, 18s), 1.05 * 6), "MostLanes");
+  EXPECT_LE(trial.MostLanes(15s, 18s), 1.05 * 6);
 }
 
 // The west's hosts and a gateway miss a cut that its matchers take.

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "policy/sample_policy.h"
+#include "tariff/policy/census_rows.h"
 #include "tariff/policy/floors.h"
 #include "tariff/wire/former.pb.h"
 
@@ -67,6 +68,16 @@ TEST(FormerAllowances, KeepTheirLanesThroughACutAndARaise) {
     state = WithPolicy(state, policy);
     EXPECT_THAT(Reserved(state), ElementsAre(Pair("west-0/allowance", DoubleEq(2))));
   }
+}
+
+TEST(FormerAllowances, LeaveTheirCellsInTheCensusForALaterCap) {
+  const wire::State migrated = Snapshot::Make(OldState()).value()->state();
+  wire::Policy policy = migrated.policy();
+  policy.mutable_regions(0)->set_budget_lanes(1);
+  const wire::State state = WithPolicy(migrated, policy);
+  ASSERT_EQ(state.census(0).region(), "west");
+  EXPECT_EQ(state.census(0).cut(), state.version());
+  EXPECT_THAT(CountedNames(state.census(0)), testing::Contains("west-0/matcher/1"));
 }
 
 TEST(FormerAllowances, OfAPackedStateCountTheGreaterOfAGrantAndItsHold) {

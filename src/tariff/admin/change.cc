@@ -12,6 +12,7 @@
 #include "tariff/admin/product_change.h"
 #include "tariff/admin/releases.h"
 #include "tariff/admin/stage_change.h"
+#include "tariff/policy/census_rows.h"
 #include "tariff/policy/floors.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/products.h"
@@ -192,6 +193,10 @@ absl::Status ListFreedFloors(const Request& request, const wire::State& current,
     double lanes = -1;
     for (const HeldFloor& floor : HeldFloors(current)) {
       if (Retires(name, floor.matcher, floor.region)) lanes = std::max(lanes, 0.0) + floor.lanes;
+    }
+    for (const wire::Census& row : current.census()) {
+      for (const std::string& counted : CountedNames(row))
+        lanes = Retires(name, counted, row.region()) ? std::max(lanes, 0.0) : lanes;
     }
     if (lanes < 0 && Named(current.policy().regions(), name) == nullptr)
       return Unknown("region, or matcher with a floor,", name);

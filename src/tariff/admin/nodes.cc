@@ -10,6 +10,7 @@
 #include "absl/strings/str_format.h"
 #include "tariff/admin/text.h"
 #include "tariff/policy/cells.h"
+#include "tariff/policy/census_rows.h"
 #include "tariff/policy/floors.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/settings.h"
@@ -33,6 +34,13 @@ bool HasOpenHost(const wire::Policy& policy, const std::vector<std::string>& hos
 
 void ListNodes(const Snapshot& snapshot, const FleetView& view, Status& status) {
   std::map<std::string, Status::Matcher> matchers;
+  for (const wire::Census& row : snapshot.state().census()) {
+    for (const std::string& name :
+         row.cut() != 0 || row.has_doubted_lanes() ? CountedNames(row) : std::vector<std::string>()) {
+      matchers[name].set_region(row.region());
+      matchers[name].set_silent(true);
+    }
+  }
   for (const HeldFloor& floor : HeldFloors(snapshot.state())) {
     Status::Matcher& matcher = matchers[floor.matcher];
     matcher.set_region(floor.region);

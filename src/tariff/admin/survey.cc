@@ -9,6 +9,7 @@
 #include "absl/strings/str_split.h"
 #include "tariff/admin/change.h"
 #include "tariff/admin/product_status.h"
+#include "tariff/policy/census_rows.h"
 #include "tariff/policy/floors.h"
 
 namespace tariff {
@@ -43,6 +44,7 @@ class Surveyor {
     for (int region = 0; region < policy_.regions_size(); ++region) AddMissingGateways(region);
     for (const CellHeard& matcher : view_.matchers) AddMatcher(matcher);
     AddUnheardMatchers();
+    for (const wire::Census& row : snapshot_.state().census()) AddUnconfirmed(row);
     AddEmptySeats();
     for (const auto& gateway : view_.gateways) AddGateway(gateway);
     AwaitFrozenModel();
@@ -148,6 +150,27 @@ class Surveyor {
     for (RegionSurvey& region : regions_) {
       if (!region.heard || view_.listened < kReportLife / 2)
         region.in_force = std::min(region.in_force, oldest_gateway_);
+    }
+  }
+
+  // While both a matcher and hosts of the census are silent, a cut that they have not confirmed is not in
+  // force.
+  void AddUnconfirmed(const wire::Census& row) {
+    const std::optional<int> index = snapshot_.FindRegion(row.region());
+    if (!index) return;
+    RegionSurvey& region = regions_[*index];
+    uint64_t live_lanes = 0;
+    for (int hardware = 0; hardware < policy_.classes_size(); ++hardware)
+      live_lanes += uint64_t{region.classes[hardware].live_hosts} * policy_.classes(hardware).lanes();
+    if (live_lanes >= row.lanes() && snapshot_.plan().regions(*index).stranded() == 0) return;
+    std::map<std::string_view, const CellHeard*> known;
+    for (const CellHeard& matcher : view_.matchers) known[matcher.report->matcher()] = &matcher;
+    for (const std::string& name : CountedNames(row)) {
+      const CellHeard* heard = known.contains(name) ? known[name] : nullptr;
+      if (heard == nullptr && !silent_matchers_.contains(name)) AddSilentMatcher(*index, name, 0);
+      if (row.cut() != 0 && !IsFresh(heard))
+        region.in_force = std::min(region.in_force,
+                                   std::max(row.cut() - 1, heard != nullptr ? heard->report->version() : 0));
     }
   }
 

@@ -94,6 +94,15 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
   });
 }
 
+void Giver::KeepTo(std::span<const wire::Floors* const> earlier) {
+  for (auto& [matcher, account] : accounts_) account.released = 1;
+  for (const wire::Floors* floors : earlier) {
+    absl::flat_hash_map<std::string, double> listed;
+    for (const wire::Floors::Entry& entry : floors->entries()) listed[entry.matcher()] = entry.floor();
+    for (auto& [matcher, account] : accounts_) account.released = std::min(account.released, listed[matcher]);
+  }
+}
+
 void Giver::OnHolding(Time now, const wire::Holding& holding) {
   if (holding.cap().fleet() != cap_.fleet() || holding.cap().since() != cap_.since() ||
       holding.lanes_size() != holding.sessions_size() || holding.admitted_size() != holding.sessions_size())
@@ -194,15 +203,22 @@ double Giver::Withheld(Time now) const {
 
 Giver::Silent Giver::SumSilent(Time now, const std::string& region) const {
   Silent sum;
+  std::map<std::string, Silent> regions;
   for (const auto& [matcher, account] : accounts_) {
     if (!region.empty() && account.region != region) continue;
-    sum.beyond += account.assured.At(now);
-    if (now < std::max(opened_at_, account.echo.heard_at) + kSilence && account.unaware_lanes == 0) continue;
-    if (account.Live(now)) continue;
-    const double share = account.inherited ? account.floor.At(now) : account.Count(now);
-    sum.held += share * lanes_;
-    sum.beyond += std::max(
-        0.0, (account.inherited ? account.unaware_lanes : share * account.last.cap_lanes()) - share * lanes_);
+    if (const double assured = account.assured.At(now); assured > 0)
+      regions[account.region].beyond += assured;
+    if (now < std::max(opened_at_, account.echo.heard_at) + kSilence || account.Live(now)) continue;
+    regions[account.region].held += (account.inherited ? account.floor.At(now) : account.Count(now)) * lanes_;
+  }
+  for (const auto& [name, lanes] : silent_spend_) {
+    if (!region.empty() && name != region) continue;
+    Silent& silent = regions[name];
+    silent.beyond = std::max(silent.beyond, lanes - silent.held - kRounding * lanes_);
+  }
+  for (const auto& [name, silent] : regions) {
+    sum.held += silent.held;
+    sum.beyond += silent.beyond;
   }
   return sum;
 }
@@ -210,11 +226,6 @@ Giver::Silent Giver::SumSilent(Time now, const std::string& region) const {
 double Giver::Stranded(Time now, const std::string& region) const {
   const Silent sum = SumSilent(now, region);
   return std::min(sum.held, Withheld(now)) + sum.beyond;
-}
-
-void Giver::NoteUnaware(const std::string& matcher, double lanes) {
-  if (const auto account = accounts_.find(matcher); account != accounts_.end())
-    account->second.unaware_lanes = lanes;
 }
 
 bool Giver::AwaitsEntry(Time now) const {
@@ -316,11 +327,14 @@ std::vector<wire::Grant> Giver::Grants(Time now) {
   return grants;
 }
 
-wire::Grant Giver::Give(Time now, Account& account, const wire::Terms& terms, bool admits) {
+wire::Grant Giver::Give(Time now, Account& account, wire::Terms terms, bool admits) {
   const uint64_t serial = ++serial_;
   // Timed from the read, so that a successor knows when they end.
   const Time lease_until = read_at_ + kLeaseTerm;
-  const Time floor_until = read_at_ + kFloorTerm;
+  // A first floor need not wait, if it ends with the lease.
+  const bool provisional = account.released == 0 && terms.floor() > 0;
+  const Time floor_until = provisional ? lease_until : read_at_ + kFloorTerm;
+  if (!provisional) terms.set_floor(std::min(terms.floor(), account.released));
   account.lease.Add(now, terms.lease(), lease_until, serial);
   account.floor.Add(now, terms.floor(), floor_until, serial);
   account.per_lane.Add(now, terms.per_lane(), floor_until, serial);

@@ -2,7 +2,9 @@
 
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -42,6 +44,9 @@ class Giver {
 
   // For each later version. A matcher that it no longer lists is taken to spend nothing.
   void OnVersion(Time now, double lanes, const wire::Floors& floors);
+  // A store that loses its disks is refilled with any version from the last released one on. So it grants
+  // no floor above those of these earlier versions either. Each call replaces the last.
+  void KeepTo(std::span<const wire::Floors* const> earlier);
   // A read that began at this time found the office still this planner's.
   void OnRead(Time began) { read_at_ = std::max(read_at_, began); }
   void OnHolding(Time now, const wire::Holding& holding);
@@ -54,8 +59,12 @@ class Giver {
   // In lanes: what matchers that have fallen silent are known to hold, or may be spending if they have missed
   // a cut. Of one region, or of all if that is empty.
   double Stranded(Time now, const std::string& region = {}) const;
-  // A listed matcher that has yet to show a holding may not know of the cap, and be spending so many lanes.
-  void NoteUnaware(const std::string& matcher, double lanes);
+  // The share of the cap that one region's silent matchers hold.
+  double SilentShare(Time now, const std::string& region) const {
+    return SumSilent(now, region).held / lanes_;
+  }
+  // By region: the lanes that silent hosts may be spending, if they have missed a cut.
+  void SetSilentSpend(std::map<std::string, double> lanes) { silent_spend_ = std::move(lanes); }
   // Whether a matcher that is heard waits for its name or its floor to be stored.
   bool AwaitsEntry(Time now) const;
   // In lanes. The lease includes the floor.
@@ -116,11 +125,12 @@ class Giver {
     // listed.
     std::optional<double> entry;
     std::optional<double> stored;
+    // The least in those earlier versions.
+    double released = 1;
     // It was listed when this planner took office, and has yet to show what it holds.
     bool inherited = false;
     // If it stands for a cell of release 0.3.0: the matchers whose names show that the old ones have ended.
     std::vector<std::string> heirs;
-    double unaware_lanes = 0;
     // Rule 11, in lanes. Only the process that stated it can lower it before its assurances have ended.
     Outstanding assured;
     uint64_t assurer = 0;
@@ -175,7 +185,7 @@ class Giver {
   wire::Terms Renewal(Time now, const Account& account, bool keep) const;
   // The part of their shares that live matchers are to leave unspent.
   double MakeUp(Time now, bool stuck) const;
-  wire::Grant Give(Time now, Account& account, const wire::Terms& terms, bool admits);
+  wire::Grant Give(Time now, Account& account, wire::Terms terms, bool admits);
 
   Office office_;
   wire::CapId cap_;
@@ -184,6 +194,7 @@ class Giver {
   Time read_at_ = kLongAgo;
   uint64_t serial_ = 0;
   std::map<std::string, Account> accounts_;
+  std::map<std::string, double> silent_spend_;
   // It grants nothing beyond any of these. A successor finds one of them, or none at all.
   std::vector<Rolls> rolls_;
   // By region: the shares that its rolls have lately needed, and the most that its inherited accounts hold.

@@ -40,7 +40,7 @@ MeshCoordinator::MeshCoordinator(CoordinatorConfig config, Network& network, Sto
       tenure_(*this, store_, quorum_),
       post_(*this),
       rolls_(*this, quorum_, Random::Mix(ProcessSeed(network.notary(), config_.seed))),
-      leasing_(*this, tenure_, rolls_, post_, reports_) {}
+      leasing_(*this, quorum_, tenure_, rolls_, post_, reports_) {}
 
 // Each of two colleagues dials the other. They speak over the link that the first by name has dialled.
 bool MeshCoordinator::IsSpare(Time now, const Peer& link) const {

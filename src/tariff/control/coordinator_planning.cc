@@ -35,6 +35,10 @@ void MeshCoordinator::Govern(Time now) {
     if (!next) next = NextVersion();
     *next->mutable_caps() = *std::move(caps);
   }
+  if (auto census = leasing_.ProposeCensus(now, next.has_value())) {
+    if (!next) next = NextVersion();
+    *next->mutable_census() = *std::move(census);
+  }
   if (next) Publish(now, *std::move(next), hearing);
 }
 

@@ -4,46 +4,42 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <vector>
+
+#include "tariff/policy/census_rows.h"
+#include "tariff/policy/named.h"
 
 namespace tariff {
 namespace {
 
 using Entry = wire::Floors::Entry;
 
-std::string StandIn(const std::string& region) { return region + "/unknown"; }
-
 // In lanes. Nothing if the reports tell no bound.
-std::optional<double> Unreported(const Snapshot& snapshot,
-                                 const std::vector<const wire::CellReport*>& reports,
-                                 const wire::Floors& floors, const std::string& name) {
-  const wire::Policy& policy = snapshot.policy();
+std::optional<double> Unreported(const Snapshot& snapshot, const CensusBook& book, const std::string& name) {
   const std::optional<int> region = snapshot.FindRegion(name);
-  if (!region) return std::nullopt;
-  const bool heard = std::ranges::count(reports, name, &wire::CellReport::region) > 0;
-  const auto is_silent = [&](const Entry& entry) {
-    return entry.region() == name && entry.matcher() != StandIn(name) &&
-           std::ranges::count(reports, entry.matcher(), &wire::CellReport::matcher) == 0;
-  };
-  if (!snapshot.ExpectsHosts(*region) && (!heard || std::ranges::any_of(floors.entries(), is_silent)))
-    return std::nullopt;
-  double lanes = 0;
-  for (int hardware = 0; hardware < policy.classes_size(); ++hardware) {
-    double missing = ExpectedHosts(policy, *region, hardware);
-    for (const wire::CellReport* report : reports) {
-      for (const wire::CellReport::Pool& pool : report->pools()) {
-        if (report->region() == name && pool.hardware() == policy.classes(hardware).name())
-          missing -= pool.live_hosts();
-      }
-    }
-    lanes += std::max(missing, 0.0) * policy.classes(hardware).lanes();
+  const budget::Census* census = book.Find(name);
+  if (!region || census == nullptr) return std::nullopt;
+  if (!snapshot.ExpectsHosts(*region) && (!census->heard() || census->MissesMatchers())) return std::nullopt;
+  const double missing =
+      snapshot.expected_lanes().regions[*region] - static_cast<double>(census->heard_lanes());
+  return std::max(missing, 0.0) * snapshot.policy().host_budget();
+}
+
+void DoubtCensus(wire::State& state) {
+  OpenCensus(state);
+  const LaneTotals expected = AllLanes(state.policy());
+  for (wire::Census& row : *state.mutable_census()) {
+    if (const std::optional<int> region = PlaceOf(state.policy().regions(), row.region()))
+      row.set_lanes(std::max(row.lanes(), static_cast<uint64_t>(expected.regions[*region])));
+    row.set_doubted_lanes(row.lanes());
+    row.set_host_budget(std::max(row.host_budget(), state.policy().host_budget()));
+    row.set_version(state.version());
   }
-  return lanes * policy.host_budget();
 }
 
 }  // namespace
 
 void DoubtFloors(const wire::Policy& former, wire::State& state) {
+  DoubtCensus(state);
   std::set<std::string> regions;
   for (const wire::Policy* policy : {&former, &state.policy()}) {
     for (const wire::Policy::Region& region : policy->regions()) regions.insert(region.name());
@@ -52,9 +48,9 @@ void DoubtFloors(const wire::Policy& former, wire::State& state) {
     auto& entries = *cap.mutable_floors()->mutable_entries();
     for (const std::string& region : regions) {
       if (!cap.region().empty() && cap.region() != region) continue;
-      const auto listed = std::ranges::find(entries, StandIn(region), &Entry::matcher);
+      const auto listed = std::ranges::find(entries, StandInName(region), &Entry::matcher);
       Entry& entry = listed != entries.end() ? *listed : *entries.Add();
-      entry.set_matcher(StandIn(region));
+      entry.set_matcher(StandInName(region));
       entry.set_region(region);
       entry.set_floor(1);
     }
@@ -65,12 +61,13 @@ void DoubtFloors(const wire::Policy& former, wire::State& state) {
 
 bool HasStandIns(const wire::State& state) {
   return std::ranges::any_of(state.caps(), [](const wire::Cap& cap) {
-    return std::ranges::any_of(cap.floors().entries(),
-                               [](const Entry& entry) { return entry.matcher() == StandIn(entry.region()); });
+    return std::ranges::any_of(cap.floors().entries(), [](const Entry& entry) {
+      return entry.matcher() == StandInName(entry.region());
+    });
   });
 }
 
-bool NarrowDoubts(Time now, const Snapshot& snapshot, const ReportBook& reports,
+bool NarrowDoubts(const Snapshot& snapshot, const CensusBook& census,
                   google::protobuf::RepeatedPtrField<wire::Cap>& caps) {
   bool changed = false;
   for (wire::Cap& cap : caps) {
@@ -79,9 +76,8 @@ bool NarrowDoubts(Time now, const Snapshot& snapshot, const ReportBook& reports,
     auto& entries = *cap.mutable_floors()->mutable_entries();
     for (int index = entries.size(); stated && index-- > 0;) {
       Entry& entry = entries[index];
-      if (entry.matcher() != StandIn(entry.region())) continue;
-      const std::optional<double> lanes =
-          Unreported(snapshot, reports.Matchers(now), cap.floors(), entry.region());
+      if (entry.matcher() != StandInName(entry.region())) continue;
+      const std::optional<double> lanes = Unreported(snapshot, census, entry.region());
       if (!lanes || *lanes / stated->lanes >= entry.floor()) continue;
       changed = true;
       entry.set_floor(*lanes / stated->lanes);

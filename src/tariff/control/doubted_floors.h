@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tariff/control/report_book.h"
+#include "tariff/control/census_book.h"
 
 // After a restore, the stored floors may lack a matcher, or be lower than what it holds. Unless the
 // coordinators are sure that they are not, each cap lists a stand-in for each of its regions, named
@@ -8,14 +8,15 @@
 // or an operator retires it.
 namespace tariff {
 
-// Gives each stand-in the whole of its cap. `former` is the policy from before, whose regions count too.
+// Gives each stand-in the whole of its cap, and has the census count the expected hosts. `former` is the
+// policy from before, whose regions count too.
 void DoubtFloors(const wire::Policy& former, wire::State& state);
 
 bool HasStandIns(const wire::State& state);
 
 // Lowers each stand-in to what those of its region's expected hosts could spend that no matcher reports.
 // Returns whether it has changed any.
-bool NarrowDoubts(Time now, const Snapshot& snapshot, const ReportBook& reports,
+bool NarrowDoubts(const Snapshot& snapshot, const CensusBook& census,
                   google::protobuf::RepeatedPtrField<wire::Cap>& caps);
 
 }  // namespace tariff

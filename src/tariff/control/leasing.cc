@@ -6,7 +6,6 @@
 
 #include "tariff/budget/apportion.h"
 #include "tariff/control/doubted_floors.h"
-#include "tariff/control/openings.h"
 
 namespace tariff {
 namespace {
@@ -27,11 +26,16 @@ void Leasing::Follow(Time now) {
   const std::optional<budget::Office> office = tenure_.Office(now);
   if (!office || office->epoch != epoch_) {
     givers_.clear();
-    followed_ = {};
+    followed_ = nullptr;
+    earlier_.clear();
+    census_ = {};
   }
-  if (!office || std::exchange(followed_, mesh_.version()) == mesh_.version()) return;
+  if (!office) return;
   epoch_ = office->epoch;
   const Snapshot& snapshot = *mesh_.snapshot();
+  census_.Take(now, snapshot, reports_);
+  if (followed_ && followed_->version() == snapshot.version()) return;
+  if (SnapshotPtr last = std::exchange(followed_, mesh_.snapshot())) earlier_.push_back(std::move(last));
   std::map<std::string, budget::Giver> before = std::exchange(givers_, {});
   const auto follow = [&](const std::string& region, const std::optional<Snapshot::Cap>& cap) {
     if (!cap) return;
@@ -59,50 +63,28 @@ void Leasing::OnHolding(Time now, const wire::Holding& holding) {
   wake_at_ = std::min(wake_at_, std::max(now, granted_at_ + kGrantGap));
 }
 
-void Leasing::NoteCaps() {
-  if (std::exchange(noted_, mesh_.version()) == mesh_.version()) return;
-  const Snapshot& snapshot = *mesh_.snapshot();
-  auto before = std::exchange(loosest_, {});
-  for (const wire::Cap& stored : snapshot.state().caps()) {
-    const std::optional<int> region = snapshot.FindRegion(stored.region());
-    const std::optional<Snapshot::Cap> cap = region ? snapshot.RegionCap(*region) : snapshot.FleetCap();
-    if (!cap) continue;
-    std::map<Version, double>& figures = loosest_[stored.region()] = std::move(before[stored.region()]);
-    std::erase_if(figures, [&](const auto& figure) { return figure.second <= cap->lanes; });
-    figures[noted_] = cap->lanes;
-  }
-}
-
-double Leasing::LoosestSince(const std::string& region, Version version) const {
-  const auto figures = loosest_.find(region);
-  if (figures == loosest_.end()) return 0;
-  const auto figure = figures->second.lower_bound(version);
-  return figure == figures->second.end() ? 0 : figure->second;
-}
-
-void Leasing::NoteUnaware(Time now) {
-  noted_at_ = now;
-  const Snapshot& snapshot = *mesh_.snapshot();
-  const Unaware unaware(now, snapshot.policy(), reports_);
-  for (const wire::Cap& cap : snapshot.state().caps()) {
-    budget::Giver* giver = Find(cap.region());
-    if (giver == nullptr) continue;
-    for (const wire::Floors::Entry& entry : cap.floors().entries()) {
-      const std::optional<Version> last = unaware.LastVersion(entry.matcher());
-      const double loosest = last ? LoosestSince(cap.region(), *last) : 0;
-      giver->NoteUnaware(entry.matcher(), std::max(unaware.Lanes(cap, entry),
-                                                   loosest > giver->lanes() ? entry.floor() * loosest : 0));
+void Leasing::KeepToReleased() {
+  const Version released = quorum_.released()->version();
+  if (followed_->version() <= released) earlier_.clear();
+  while (earlier_.size() > 1 && earlier_[1]->version() <= released) earlier_.pop_front();
+  for (auto& [region, giver] : givers_) {
+    std::vector<const wire::Floors*> floors;
+    for (const SnapshotPtr& version : earlier_) {
+      for (const wire::Cap& cap : version->state().caps()) {
+        if (cap.region() == region && cap.since() == giver.cap().since()) floors.push_back(&cap.floors());
+      }
     }
+    giver.KeepTo(floors);
   }
 }
 
 void Leasing::Tick(Time now) {
   wake_at_ = kNever;
-  NoteCaps();
   Follow(now);
   if (givers_.empty()) return;
   granted_at_ = now;
-  if (now >= noted_at_ + budget::kHoldingPeriod) NoteUnaware(now);
+  KeepToReleased();
+  census_.Inform(now, givers_);
   const Time read_at = tenure_.Renew(now);
   const Snapshot& snapshot = *mesh_.snapshot();
   std::vector<budget::RegionBudget> regions;
@@ -149,9 +131,14 @@ std::optional<google::protobuf::RepeatedPtrField<wire::Cap>> Leasing::ProposeFlo
     *cap.mutable_floors() = *std::move(floors);
     changed = true;
   }
-  if (!NarrowDoubts(now, *mesh_.snapshot(), reports_, caps) && !changed) return std::nullopt;
+  if (!NarrowDoubts(*mesh_.snapshot(), census_, caps) && !changed) return std::nullopt;
   proposed_at_ = now;
   return caps;
+}
+
+std::optional<CensusBook::Rows> Leasing::ProposeCensus(Time now, bool anyway) {
+  Follow(now);
+  return followed_ ? census_.Propose(now, *followed_, anyway) : std::nullopt;
 }
 
 }  // namespace tariff

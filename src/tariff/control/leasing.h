@@ -1,10 +1,12 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
 
 #include "tariff/budget/giver.h"
+#include "tariff/control/census_book.h"
 #include "tariff/control/lease_post.h"
 #include "tariff/control/report_book.h"
 #include "tariff/control/roll_call.h"
@@ -15,8 +17,9 @@ namespace tariff {
 // The planner's side of leased budgets: a giver for each cap, while this coordinator is in office.
 class Leasing {
  public:
-  Leasing(const MeshRole& mesh, Tenure& tenure, RollCall& rolls, LeasePost& post, const ReportBook& reports)
-      : mesh_(mesh), tenure_(tenure), rolls_(rolls), post_(post), reports_(reports) {}
+  Leasing(const MeshRole& mesh, const Quorum& quorum, Tenure& tenure, RollCall& rolls, LeasePost& post,
+          const ReportBook& reports)
+      : mesh_(mesh), quorum_(quorum), tenure_(tenure), rolls_(rolls), post_(post), reports_(reports) {}
 
   void OnHolding(Time now, const wire::Holding& holding);
   void OnRolls(Time now, const Peer& colleague, const wire::Rolls& rolls) {
@@ -33,16 +36,16 @@ class Leasing {
   // The caps of the next version, if their floors should change. Only call it to store that at once. Unless
   // a version is written `anyway`, changes that can wait are gathered.
   std::optional<google::protobuf::RepeatedPtrField<wire::Cap>> ProposeFloors(Time now, bool anyway);
+  // The same for its census.
+  std::optional<CensusBook::Rows> ProposeCensus(Time now, bool anyway);
 
  private:
   void Follow(Time now);
-  void NoteCaps();
-  // The most that a cap has been since that version, as far as this coordinator has seen.
-  double LoosestSince(const std::string& region, Version version) const;
-  void NoteUnaware(Time now);
+  void KeepToReleased();
   budget::Giver* Find(const std::string& region);
 
   const MeshRole& mesh_;
+  const Quorum& quorum_;
   Tenure& tenure_;
   RollCall& rolls_;
   LeasePost& post_;
@@ -50,13 +53,13 @@ class Leasing {
   // By the region of their cap. All are of the office `epoch_`, and have seen the version `followed_`.
   std::map<std::string, budget::Giver> givers_;
   Version epoch_{};
-  Version followed_{};
-  // By the region of a cap: each figure that no later one has reached, by the last version that had it.
-  std::map<std::string, std::map<Version, double>> loosest_;
-  Version noted_{};
+  SnapshotPtr followed_;
+  // The versions that a refill could go back to, apart from `followed_`: the last released one, and any
+  // since.
+  std::deque<SnapshotPtr> earlier_;
+  CensusBook census_;
   Time wake_at_ = kNever;
   Time granted_at_ = kLongAgo;
-  Time noted_at_ = kLongAgo;
   Time proposed_at_ = kLongAgo;
 };
 

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <utility>
 
-#include "absl/strings/str_cat.h"
 #include "tariff/budget/terms.h"
+#include "tariff/policy/census_rows.h"
 
 namespace tariff {
 namespace {
@@ -17,15 +17,13 @@ constexpr size_t kMostHosts = 1 << 20;
 // After this much silence a matcher's clock may have restarted with it.
 constexpr Duration kClockTrusted = std::chrono::seconds(1);
 
-// It last reported under a cap that no longer lists it. A restore may only have lost its name.
-bool IsRetired(const Snapshot& snapshot, const wire::CellReport& report) {
-  const auto drops = [&](const std::optional<Snapshot::Cap>& cap) {
-    return cap && report.version() >= std::max(Number(cap->since), snapshot.plan().restored_version()) &&
-           !cap->FloorOf(report.matcher());
-  };
-  const std::optional<int> region = snapshot.FindRegion(report.region());
-  return snapshot.state().change().version() > report.version() &&
-         (drops(snapshot.FleetCap()) || (region && drops(snapshot.RegionCap(*region))));
+bool Counts(const wire::Census& row, const std::string& matcher) {
+  return std::ranges::binary_search(row.matchers(), matcher, {}, &wire::Census::Matcher::name);
+}
+
+// A census that was stored since its last report does not count it.
+bool IsDropped(const wire::Census* row, const wire::CellReport& report) {
+  return row != nullptr && row->version() > report.version() && !Counts(*row, report.matcher());
 }
 
 }  // namespace
@@ -36,28 +34,37 @@ uint32_t MatcherBook::Matcher::LiveHosts() const {
   return live;
 }
 
-void MatcherBook::Matcher::Lose(const wire::HostReport& host) {
-  if (taken++ == 0) rest = report;
-  if (host.state() > wire::HostReport::RESTING) return;
-  for (wire::CellReport::Pool& pool : *rest.mutable_pools()) {
-    if (pool.usable_hosts() == 0 ||
-        !host.name().starts_with(absl::StrCat(rest.region(), "/", pool.hardware(), "/")))
-      continue;
-    pool.set_allowance(pool.allowance() - pool.allowance() / static_cast<float>(pool.usable_hosts()));
-    pool.set_usable_hosts(pool.usable_hosts() - 1);
-  }
-}
-
 bool MatcherBook::Add(Time now, const wire::CellReport& report) {
   if (matchers_.size() >= kMostMatchers && !matchers_.contains(report.matcher())) return false;
   Matcher& matcher = matchers_[report.matcher()];
   if (now - matcher.at < kClockTrusted && report.sent_us() <= matcher.report.sent_us()) return false;
+  if (report.version() > matcher.report.version()) matcher.behind_since = kNever;
   matcher.report = report;
   matcher.report.clear_hosts();
   matcher.at = now;
   matcher.taken = 0;
+  NoteProcesses(report, matcher);
   NoteHosts(report, matcher);
   return true;
+}
+
+void MatcherBook::NoteProcesses(const wire::CellReport& report, Matcher& matcher) {
+  matcher.silent.clear();
+  std::map<std::string, std::vector<budget::Attendance::Host>> processes;
+  for (const wire::HostReport& host : report.hosts()) {
+    const std::string& name = host.name();
+    // A matcher that has yet to be upgraded gives only names.
+    const uint64_t process = host.process() != 0 ? host.process() : std::hash<std::string>()(name);
+    if (host.state() == wire::HostReport::SILENT) matcher.silent.insert(process);
+    // Hosts that it has lost, or could not take, have no process either.
+    if (host.process() == 0 &&
+        (host.state() == wire::HostReport::SILENT || host.state() == wire::HostReport::AHEAD))
+      continue;
+    const size_t hardware = name.find('/') + 1;
+    processes[name.substr(hardware, name.find('/', hardware) - hardware)].push_back(
+        {.process = process, .first_version = Version{host.first_version()}});
+  }
+  if (report.all_hosts()) matcher.processes = std::move(processes);
 }
 
 void MatcherBook::ForgetHosts(const std::string& name, Matcher& matcher) {
@@ -80,7 +87,7 @@ void MatcherBook::NoteHosts(const wire::CellReport& report, Matcher& matcher) {
       const bool was_live = !host.matcher.empty() && host.report.state() != wire::HostReport::SILENT;
       // It only went to another.
       if (was_live && said.state() == wire::HostReport::SILENT) continue;
-      if (was_live) matchers_.at(host.matcher).Lose(host.report);
+      if (was_live) ++matchers_.at(host.matcher).taken;
       matcher.named.push_back(said.name());
     }
     host = {said, report.matcher()};
@@ -91,10 +98,12 @@ void MatcherBook::NoteHosts(const wire::CellReport& report, Matcher& matcher) {
 void MatcherBook::Prune(Time now, const Snapshot& snapshot) {
   for (auto it = matchers_.begin(); it != matchers_.end();) {
     auto& [name, matcher] = *it;
-    // It has no host that it could feed unseen. Any other is missed for as long as it could hold a floor.
+    const bool behind = matcher.report.version() < snapshot.state().change().version();
+    matcher.behind_since = behind ? std::min(matcher.behind_since, now) : kNever;
+    // The census goes on counting it.
     const bool gone = now - matcher.at >= kReportLife &&
                       (matcher.report.leaving() || matcher.taken >= matcher.LiveHosts() ||
-                       IsRetired(snapshot, matcher.report));
+                       IsDropped(FindCensus(snapshot.state(), matcher.report.region()), matcher.report));
     if (!gone && now - matcher.at < budget::kFloorTerm) {
       ++it;
       continue;
@@ -120,17 +129,48 @@ std::vector<const wire::CellReport*> MatcherBook::Current(Time now) const {
   return current;
 }
 
-std::vector<const wire::CellReport*> MatcherBook::Missing(Time now) const {
-  const std::vector<const wire::CellReport*> current = Current(now);
-  std::vector<const wire::CellReport*> missing;
-  for (auto next = current.begin(); const auto& [name, matcher] : matchers_) {
-    if (next != current.end() && *next == &matcher.report) {
-      ++next;
-    } else if (matcher.taken < matcher.LiveHosts() && !matcher.report.leaving()) {
-      missing.push_back(matcher.taken > 0 ? &matcher.rest : &matcher.report);
+budget::Attendance MatcherBook::Attendance(Time now, const Snapshot& snapshot,
+                                           const wire::Census& row) const {
+  using enum budget::Attendance::Presence;
+  const auto lanes_of = [&](const std::string& hardware) {
+    const std::optional<int> index = snapshot.FindClass(hardware);
+    return index ? snapshot.policy().classes(*index).lanes() : 0;
+  };
+  budget::Attendance attendance;
+  for (const auto& [name, matcher] : matchers_) {
+    const wire::CellReport& report = matcher.report;
+    if (report.region() != row.region()) {
+      if (Counts(row, name)) attendance.matchers.push_back({name, kLeft});
+      continue;
+    }
+    // One that reports, but takes no version, can miss a cut like one that is cut off.
+    const bool heard = now <= std::min(matcher.at, matcher.behind_since) + kFresh;
+    if (!heard && IsDropped(&row, report)) continue;
+    uint32_t lanes = 0;
+    uint64_t oldest = report.version();
+    for (const wire::CellReport::Pool& pool : report.pools()) {
+      lanes += pool.live_hosts() * lanes_of(pool.hardware());
+      oldest = std::min(oldest, pool.oldest_version());
+    }
+    attendance.matchers.push_back({name,
+                                   report.leaving() ? kLeft
+                                   : heard          ? kHeard
+                                                    : kSilent,
+                                   Version{oldest}, lanes});
+    for (const uint64_t process : report.left_hosts()) attendance.hosts.push_back({process, kLeft});
+    if (!matcher.processes) {
+      attendance.unlisted_lanes += heard ? lanes : 0;
+      continue;
+    }
+    for (const auto& [hardware, hosts] : *matcher.processes) {
+      for (const uint32_t each = lanes_of(hardware); const budget::Attendance::Host& host : hosts) {
+        attendance.hosts.push_back({host.process,
+                                    heard && !matcher.silent.contains(host.process) ? kHeard : kSilent,
+                                    host.first_version, each});
+      }
     }
   }
-  return missing;
+  return attendance;
 }
 
 void MatcherBook::Fill(Time now, FleetView& view) const {

@@ -1,10 +1,13 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "tariff/admin/status.h"
+#include "tariff/budget/census.h"
 
 namespace tariff {
 
@@ -20,8 +23,8 @@ class MatcherBook {
 
   // The reports that stand for the fleet's hosts and demand now.
   std::vector<const wire::CellReport*> Current(Time now) const;
-  // The last reports of the others, less the hosts that have gone elsewhere, if any are left.
-  std::vector<const wire::CellReport*> Missing(Time now) const;
+  // Of the row's region. It leaves out silent matchers that the row has dropped.
+  budget::Attendance Attendance(Time now, const Snapshot& snapshot, const wire::Census& row) const;
   bool MayRun(const std::string& host) const {
     const auto found = hosts_.find(host);
     return found != hosts_.end() && found->second.report.state() != wire::HostReport::SILENT;
@@ -40,10 +43,13 @@ class MatcherBook {
     std::vector<std::string> troubled;
     // How many of its live hosts others have named since that report.
     uint32_t taken = 0;
-    // That report without them. Only while there are any.
-    wire::CellReport rest;
+    // The processes in its last whole list, by class, if one has come. Their lanes are not filled in.
+    std::optional<std::map<std::string, std::vector<budget::Attendance::Host>>> processes;
+    // Those that its last report calls silent.
+    std::set<uint64_t> silent;
+    // When it first reported a version without the last change, or kNever if it has that.
+    Time behind_since = kNever;
 
-    void Lose(const wire::HostReport& host);
     uint32_t LiveHosts() const;
   };
   struct Host {
@@ -52,6 +58,7 @@ class MatcherBook {
     std::string matcher;
   };
 
+  static void NoteProcesses(const wire::CellReport& report, Matcher& matcher);
   void NoteHosts(const wire::CellReport& report, Matcher& matcher);
   void ForgetHosts(const std::string& name, Matcher& matcher);
 

@@ -1,7 +1,10 @@
 #include "tariff/control/openings.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "tariff/budget/apportion.h"
@@ -10,7 +13,7 @@
 namespace tariff {
 namespace {
 
-// In lanes.
+// In lanes. A silent matcher may be dead, so it gets only enough to keep its name stored.
 constexpr double kToken = 1e-6;
 
 double UsableLanes(const wire::Policy& policy, const wire::CellReport& report) {
@@ -22,19 +25,17 @@ double UsableLanes(const wire::Policy& policy, const wire::CellReport& report) {
   return lanes;
 }
 
-// Without a cap. They may have missed a cut of the host budget too.
-double MostSpent(const wire::Policy& policy, const wire::CellReport& report) {
-  double allowed = 0;
-  for (const wire::CellReport::Pool& pool : report.pools()) allowed += pool.allowance();
-  const double lanes = UsableLanes(policy, report);
-  return std::max(policy.host_budget() * lanes, budget::Within(allowed, lanes));
-}
-
 // One region's matchers that report, each with the lanes of its hosts.
 struct Reporting {
   std::vector<budget::OpeningClaim> claims;
   double lanes = 0;
   int standbys = 0;
+
+  void Add(budget::OpeningClaim claim) {
+    lanes += claim.weight;
+    standbys += claim.weight == 0 ? 1 : 0;
+    claims.push_back(std::move(claim));
+  }
 };
 
 // A matcher may have just died, and nothing can free the floor of one that never showed its hosts. So those
@@ -83,49 +84,37 @@ void OpenFloors(Time now, const ReportBook& reports, wire::State& state) {
       return Named(policy.regions(), region) != nullptr && (cap.region().empty() || cap.region() == region);
     };
     std::map<int, Reporting> regions;
+    const auto of = [&](const std::string& region) -> Reporting& {
+      return regions[PlaceOf(policy.regions(), region).value_or(0)];
+    };
+    std::vector<budget::OpeningClaim> tokens;
+    std::set<std::string> heard;
+    std::map<std::string, double> heard_lanes;
     for (const wire::CellReport* report : reports.Matchers(now)) {
-      if (!covers(report->region())) continue;
-      Reporting& matchers = regions[PlaceOf(policy.regions(), report->region()).value_or(0)];
       const double lanes = UsableLanes(policy, *report);
-      matchers.claims.push_back({report->matcher(), lanes, report->region()});
-      matchers.lanes += lanes;
-      matchers.standbys += lanes == 0 ? 1 : 0;
+      heard.insert(report->matcher());
+      heard_lanes[report->region()] += lanes;
+      if (!covers(report->region())) continue;
+      report->leaving() ? tokens.push_back({report->matcher(), 0, report->region()})
+                        : of(report->region()).Add({report->matcher(), lanes, report->region()});
+    }
+    const bool any_heard = !regions.empty();
+    for (const wire::Census& row : state.census()) {
+      for (const wire::Census::Matcher& matcher : row.matchers()) {
+        if (!covers(row.region()) || heard.contains(matcher.name())) continue;
+        if (!any_heard) {
+          of(row.region()).Add({matcher.name(), static_cast<double>(matcher.lanes()), row.region()});
+        } else if (heard_lanes[row.region()] < static_cast<double>(row.lanes())) {
+          tokens.push_back({matcher.name(), kToken, row.region()});
+        }
+      }
     }
     std::vector<budget::OpeningClaim> claims = ClaimsOf(state, regions);
     // Tokens alone would share the whole cap.
     if (claims.empty()) continue;
-    for (const wire::CellReport* report : reports.MissingMatchers(now)) {
-      if (covers(report->region())) claims.push_back({report->matcher(), kToken, report->region()});
-    }
-    const Unaware unaware(now, policy, reports);
-    for (const wire::Policy::Region& region : policy.regions()) {
-      if (covers(region.name()) && unaware.IsUnheard(region.name()))
-        claims.push_back({region.name(), kToken, region.name()});
-    }
+    claims.insert(claims.end(), tokens.begin(), tokens.end());
     *cap.mutable_floors() = budget::OpeningFloors(claims);
   }
-}
-
-Unaware::Unaware(Time now, const wire::Policy& policy, const ReportBook& reports) : policy_(policy) {
-  for (const wire::CellReport* report : reports.Matchers(now)) heard_.insert(report->region());
-  for (const wire::CellReport* report : reports.MissingMatchers(now)) {
-    missing_[report->matcher()] = report;
-    heard_.insert(report->region());
-  }
-}
-
-double Unaware::Lanes(const wire::Cap& cap, const wire::Floors::Entry& entry) const {
-  if (const auto last = missing_.find(entry.matcher()); last != missing_.end())
-    return last->second->version() < cap.since() ? MostSpent(policy_, *last->second) : 0;
-  // No real floor is this small a share, and no token larger.
-  constexpr double kTokenShare = 1e-5;
-  const std::optional<int> region = PlaceOf(policy_.regions(), entry.region());
-  const auto is_token = [&](const wire::Floors::Entry& other) {
-    return other.region() == entry.region() && other.floor() > 0 && other.floor() < kTokenShare;
-  };
-  if (!region || !IsUnheard(entry.region()) || !is_token(entry)) return 0;
-  return policy_.host_budget() * AllLanes(policy_).regions[*region] /
-         static_cast<double>(std::ranges::count_if(cap.floors().entries(), is_token));
 }
 
 }  // namespace tariff

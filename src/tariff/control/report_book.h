@@ -28,7 +28,9 @@ class ReportBook {
 
   // The reports that stand for the fleet's hosts and demand now.
   std::vector<const wire::CellReport*> Matchers(Time now) const { return matchers_.Current(now); }
-  std::vector<const wire::CellReport*> MissingMatchers(Time now) const { return matchers_.Missing(now); }
+  budget::Attendance Attendance(Time now, const Snapshot& snapshot, const wire::Census& row) const {
+    return matchers_.Attendance(now, snapshot, row);
+  }
   const PoolBook& pools() const { return pools_; }
   bool MayRun(const std::string& host) const { return matchers_.MayRun(host); }
   int CountMatchers() const { return static_cast<int>(matchers_.size()); }

@@ -131,6 +131,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     beat.set_trusted(matchers_.HasCurrentVersion(now));
     allowance_->FillBeat(now, peer, beat);
     beat.set_vouches(current_);
+    beat.set_first_version(Number(current_ ? first_version_ : version()));
     catching_up_->FillBeat(now, peer, current_, beat);
     if (scorers_changed_) *beat.mutable_scorers() = self().scorers();
     beat.set_leaving(drained_at_ != kNever);
@@ -211,6 +212,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
                           }}};
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
+  Version first_version_{};
   // The policy has it. It then counts as serving even with no allowance, which its matchers know of.
   bool seated_ = false;
   bool serving_ = false;
@@ -269,6 +271,7 @@ void HostRole::TakeVersion(Time now) {
   Adopt(now, catching_up_->Release(now));
   if (!current_ && catching_up_->CaughtUp(now)) {
     current_ = true;
+    first_version_ = version();
     Apply(now);
   }
   if (catching_up_->HoldsAChange()) Announce(now);

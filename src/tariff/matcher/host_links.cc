@@ -32,6 +32,7 @@ void HostLinks::OnBeat(Time now, Peer& host, bool current) {
 
 void HostLinks::OnGone(Time now, const Peer& host) {
   if (hosts_.erase(host.link) == 0) return;
+  if (host.beat.leaving()) roster_.OnStopped(now, host);
   if (host.beat.matcher() == name_ && !host.beat.leaving()) roster_.OnLost(now, host.hello.name());
   Update(now);
 }

@@ -32,6 +32,8 @@ class Roster {
   void Enrol(Time now, Peer& peer, bool own);
   // One of its own went without notice; a host of that name is there.
   void OnLost(Time now, const std::string& host);
+  // The host has stopped in order.
+  void OnStopped(Time now, const Peer& host) { stopped_[host.hello.token()] = now; }
   void OnSeen(const std::string& host) { lost_.erase(host); }
   // The last step of a report, which also leaves out the pools without hosts.
   void NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, wire::CellReport& report);
@@ -153,6 +155,8 @@ class Roster {
   uint64_t revision_ = 0;
   // When each went.
   std::map<std::string, Time> lost_;
+  // By process.
+  std::map<uint64_t, Time> stopped_;
   // When a report last named all hosts, unless they have changed since.
   Time rolled_at_ = kLongAgo;
   std::vector<Pool> pools_;

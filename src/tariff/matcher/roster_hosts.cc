@@ -118,7 +118,7 @@ wire::HostReport::State Roster::StateOf(Time now, const Member& member) {
 void Roster::NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, wire::CellReport& report) {
   report.set_all_hosts(now >= rolled_at_ + kRollPeriod);
   if (report.all_hosts()) rolled_at_ = now;
-  const auto name = [&](const std::string& host, wire::HostReport::State state, Version version,
+  const auto name = [&](const std::string& host, wire::HostReport::State state, const Peer* peer,
                         float slower = 0) {
     if (!report.all_hosts() && slower == 0 &&
         (state == wire::HostReport::SERVING || state == wire::HostReport::RESTING))
@@ -126,22 +126,27 @@ void Roster::NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, 
     wire::HostReport& entry = *report.add_hosts();
     entry.set_name(host);
     entry.set_state(state);
-    entry.set_version(Number(version));
     entry.set_slower(slower);
+    if (peer == nullptr) return;
+    entry.set_version(Number(peer->version));
+    entry.set_process(peer->hello.token());
+    entry.set_first_version(peer->beat.first_version());
   };
   for (int index = static_cast<int>(pools_.size()) - 1; index >= 0; --index) {
     wire::CellReport::Pool& pool = *report.mutable_pools(index);
     for (const Member& member : pools_[index].hosts) {
       if (!member.own) continue;
       name(member.peer->hello.name(), is_ahead(*member.peer) ? wire::HostReport::AHEAD : StateOf(now, member),
-           member.peer->version, member.slowness.Outlying());
+           member.peer, member.slowness.Outlying());
       const bool usable = !member.attendance.Silent(now) && !member.drained && !Unable(now, member);
       pool.set_usable_hosts(pool.usable_hosts() + (usable ? 1 : 0));
     }
     if (pool.live_hosts() == 0) report.mutable_pools()->DeleteSubrange(index, 1);
   }
   std::erase_if(lost_, [&](const auto& entry) { return now > entry.second + kLostMemory; });
-  for (const auto& [host, at] : lost_) name(host, wire::HostReport::SILENT, {});
+  for (const auto& [host, at] : lost_) name(host, wire::HostReport::SILENT, nullptr);
+  std::erase_if(stopped_, [&](const auto& entry) { return now > entry.second + kRollPeriod; });
+  for (const auto& [process, at] : stopped_) report.add_left_hosts(process);
 }
 
 }  // namespace tariff

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "tariff/policy/budgets.h"
+#include "tariff/policy/census_rows.h"
 #include "tariff/policy/named.h"
 
 namespace tariff {
@@ -40,6 +41,21 @@ void Retire(const std::string& name, wire::State& state) {
       return Retires(name, entry.matcher(), entry.region());
     };
     entries.erase(std::remove_if(entries.begin(), entries.end(), retired), entries.end());
+  }
+  for (wire::Census& row : *state.mutable_census()) {
+    auto& matchers = *row.mutable_matchers();
+    const auto retired = std::ranges::remove_if(matchers, [&](const wire::Census::Matcher& matcher) {
+      return Retires(name, matcher.name(), row.region());
+    });
+    const bool stand_in = Retires(name, StandInName(row.region()), row.region());
+    if (retired.empty() && !stand_in) continue;
+    row.set_most_matchers(row.most_matchers() - std::min<uint64_t>(row.most_matchers(), retired.size()));
+    matchers.erase(retired.begin(), retired.end());
+    row.set_version(state.version());
+    if (stand_in) row.clear_doubted_lanes();
+    // The silent hosts now pass for replaced, and so go as soon as no other matcher is silent.
+    row.clear_most_lanes();
+    if (matchers.empty()) row.clear_lanes();
   }
 }
 

@@ -21,7 +21,8 @@ std::vector<HeldFloor> HeldFloors(const wire::State& state);
 // Whether `name` is that of the matcher, of its region, or of the cell that its own name begins with.
 bool Retires(const std::string& name, const std::string& matcher, const std::string& region);
 
-// Frees the floors of those matchers, on an operator's word that they have stopped for good.
+// Frees the floors of those matchers and takes them out of the census, on an operator's word that they have
+// stopped for good.
 void Retire(const std::string& name, wire::State& state);
 
 }  // namespace tariff

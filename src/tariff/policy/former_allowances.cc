@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 #include <vector>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/policy/budgets.h"
+#include "tariff/policy/census_rows.h"
 #include "tariff/policy/named.h"
 #include "tariff/wire/former.pb.h"
 
@@ -102,6 +104,19 @@ void ReserveFormerAllowances(wire::State& state) {
       entry.set_floor(whole > 0 ? lanes / whole : 1);
       for (const int seat : {0, 1}) entry.add_heirs(absl::StrCat(prefix, "matcher/", seat));
     }
+  }
+}
+
+void CountFormerCells(wire::State& state) {
+  OpenCensus(state);
+  for (wire::Census& row : *state.mutable_census()) {
+    std::set<std::string> names;
+    for (const wire::Policy::Cell& cell : state.policy().cells()) {
+      for (int seat = 0; seat < cell.matchers_size() && cell.region() == row.region(); ++seat)
+        names.insert(absl::StrCat(cell.name(), "/matcher/", seat));
+    }
+    for (const std::string& name : names) row.add_matchers()->set_name(name);
+    row.set_most_matchers(names.size());
   }
 }
 

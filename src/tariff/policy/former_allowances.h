@@ -14,6 +14,9 @@ void UnpackFormerAllowances(const std::string& remainder, wire::State& state);
 // Sets each cell's allowance aside in the caps of such a state, as the floor CELL/allowance.
 void ReserveFormerAllowances(wire::State& state);
 
+// Enters their matchers in the census, so that the others make up for any cap that begins later.
+void CountFormerCells(wire::State& state);
+
 // Those cells hear of no new figure, so their floors keep their lanes, and may be over a whole cap.
 void RescaleFormerAllowances(const wire::Policy& before, wire::State& after);
 

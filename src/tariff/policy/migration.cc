@@ -16,6 +16,7 @@ void Migrate(wire::State& state) {
   state.set_format(kStateFormat);
   CarryCaps({}, state);
   ReserveFormerAllowances(state);
+  CountFormerCells(state);
   state.mutable_plan()->DiscardUnknownFields();
   wire::State::GetReflection()->MutableUnknownFields(&state)->Clear();
 }

@@ -73,6 +73,7 @@ class Snapshot {
   }
   float SurfaceWeight(const std::string& surface) const;
   Price Floor(std::string_view region, std::string_view hardware) const;
+  const LaneTotals& expected_lanes() const { return index_->expected_lanes; }
   bool ExpectsHosts(int region) const { return index_->expected_lanes.regions[region] > 0; }
   const LaneTotals& budget_shares() const { return index_->budget_shares; }
   std::optional<Cap> RegionCap(int region) const { return CapAt(region); }

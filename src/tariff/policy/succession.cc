@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "tariff/policy/budgets.h"
+#include "tariff/policy/census_rows.h"
 #include "tariff/policy/former_allowances.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/snapshot.h"
@@ -77,6 +78,7 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   plan.set_restored_version(before.plan().restored_version());
   CarryPricesAndRoutes(before, after);
   CarryCaps(before, after);
+  CarryCensus(before, after);
   RescaleFormerAllowances(before.policy(), after);
   FitWishes(after);
   return after;

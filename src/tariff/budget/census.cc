@@ -1,0 +1,157 @@
+#include "tariff/budget/census.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "absl/container/flat_hash_set.h"
+
+namespace tariff::budget {
+namespace {
+
+using enum Attendance::Presence;
+
+uint64_t Excess(uint64_t amount, uint64_t over) { return amount - std::min(amount, over); }
+
+}  // namespace
+
+Census::Census(Time now, const wire::Census& stored)
+    : unnamed_{stored.lanes(), now},
+      stored_in_{stored.version()},
+      counted_(stored.version() != 0),
+      most_matchers_(stored.most_matchers()),
+      most_lanes_(stored.most_lanes()) {
+  for (const wire::Census::Matcher& matcher : stored.matchers())
+    matchers_[matcher.name()] = {matcher.lanes(), now};
+}
+
+void Census::Note(Time now, const Attendance::Matcher& matcher) {
+  if (matcher.presence == kLeft) {
+    most_matchers_ = Excess(most_matchers_, matchers_.erase(matcher.name));
+  } else if (matcher.presence == kHeard) {
+    matchers_[matcher.name] = {matcher.lanes, now, true};
+  } else {
+    matchers_.try_emplace(matcher.name, Node{matcher.lanes, now});
+  }
+}
+
+void Census::Note(Time now, const Attendance::Host& host) {
+  const auto [known, added] = hosts_.try_emplace(host.process, Node{host.lanes, now});
+  if (host.presence == kHeard) known->second = {host.lanes, now, true};
+  if (added && host.first_version < stored_in_) unnamed_.lanes = Excess(unnamed_.lanes, host.lanes);
+  first_joined_ = std::min(first_joined_, host.first_version);
+  last_joined_ = std::max(last_joined_, host.first_version);
+}
+
+void Census::Take(Time now, const Basis& basis, const Attendance& attendance) {
+  basis_ = basis;
+  for (auto& [name, matcher] : matchers_) matcher.heard = false;
+  for (auto& [process, host] : hosts_) host.heard = false;
+  for (const Attendance::Matcher& matcher : attendance.matchers) Note(now, matcher);
+  absl::flat_hash_set<uint64_t> left;
+  for (const Attendance::Host& host : attendance.hosts) {
+    if (host.presence != kLeft) continue;
+    left.insert(host.process);
+    if (const auto known = hosts_.extract(host.process))
+      most_lanes_ = Excess(most_lanes_, known.mapped().lanes);
+  }
+  for (const Attendance::Host& host : attendance.hosts) {
+    if (!left.contains(host.process)) Note(now, host);
+  }
+
+  heard_matchers_ = std::ranges::count_if(matchers_, [](const auto& named) { return named.second.heard; });
+  heard_lanes_ = 0;
+  lanes_ = unnamed_.lanes;
+  for (const auto& [process, host] : hosts_) {
+    lanes_ += host.lanes;
+    heard_lanes_ += host.heard ? host.lanes : 0;
+  }
+  most_matchers_ = std::max(most_matchers_, heard_matchers_);
+  most_lanes_ = std::max(most_lanes_, heard_lanes_);
+  heard_lanes_ += attendance.unlisted_lanes;
+  // Those may be counted twice, so nothing lasting rests on them.
+  all_listed_ = attendance.unlisted_lanes == 0;
+  if (!all_listed_) return;
+  DropReplaced(now);
+  counted_ |= heard() && !MissesMatchers();
+
+  const auto lags = [&](const Attendance::Matcher& it) {
+    return it.presence != kLeft && it.version < basis.change;
+  };
+  if (!counted_ || MissesMatchers() || std::ranges::any_of(attendance.matchers, lags)) return;
+  if (std::exchange(reached_, basis.change) != basis.change) reached_at_ = now;
+  // Rule 11. Until then, silent hosts could assure a restarted matcher that there is no cap.
+  if (SilentLanes() == 0 || now >= reached_at_ + NoShorter(kAssuranceTerm)) confirmed_ = reached_;
+}
+
+// A host spends only beside a matcher, so silent nodes go only while none of the other kind is silent.
+void Census::DropReplaced(Time now) {
+  const auto is_long_gone = [&](const Node& node) {
+    return now >= node.heard_at + NoShorter(kAssuranceTerm);
+  };
+  if (SilentLanes() == 0) {
+    std::erase_if(matchers_, [&](const auto& named) {
+      return matchers_.size() > most_matchers_ && is_long_gone(named.second);
+    });
+  }
+  if (MissesMatchers() || basis_.doubted_lanes || lanes_ <= most_lanes_) return;
+  // In order, so that a simulated run repeats.
+  std::map<uint64_t, uint64_t> gone;
+  for (const auto& [process, host] : hosts_) {
+    if (is_long_gone(host)) gone[process] = host.lanes;
+  }
+  const uint64_t dropped = is_long_gone(unnamed_) ? std::min(unnamed_.lanes, lanes_ - most_lanes_) : 0;
+  unnamed_.lanes -= dropped;
+  lanes_ -= dropped;
+  for (const auto& [process, lanes] : gone) {
+    if (lanes_ < most_lanes_ + lanes) continue;
+    lanes_ -= lanes;
+    hosts_.erase(process);
+  }
+}
+
+uint64_t Census::SilentLanes() const {
+  return Excess(counted_ ? lanes_ : std::max(lanes_, basis_.expected_lanes), heard_lanes_);
+}
+
+uint64_t Census::UnconfirmedLanes() const {
+  return confirmed_ < basis_.change && (MissesMatchers() || (!counted_ && !heard())) ? SilentLanes() : 0;
+}
+
+double Census::DoubtedLanes() const {
+  if (!basis_.doubted_lanes) return 0;
+  if (!heard()) return HUGE_VAL;
+  // Where no host has outlived the restore, new ones are taken for the old ones, restarted.
+  return static_cast<double>(first_joined_ < basis_.restore ? SilentLanes()
+                                                            : Excess(*basis_.doubted_lanes, heard_lanes_));
+}
+
+Census::News Census::Update(Version next, wire::Census& row) const {
+  if (!counted_) return News::kNone;
+  const wire::Census before = row;
+  row.clear_matchers();
+  for (const auto& [name, matcher] : matchers_) {
+    wire::Census::Matcher& listed = *row.add_matchers();
+    listed.set_name(name);
+    listed.set_lanes(static_cast<uint32_t>(matcher.lanes));
+  }
+  row.set_lanes(lanes_);
+  row.set_most_matchers(most_matchers_);
+  row.set_most_lanes(most_lanes_);
+  if (confirmed_ >= basis_.change) row.clear_cut();
+  if (all_listed_ && DoubtedLanes() == 0) row.clear_doubted_lanes();
+  if (Number(last_joined_) < row.version() && row.SerializeAsString() == before.SerializeAsString())
+    return News::kNone;
+  if (all_listed_) row.set_version(Number(next));
+  constexpr auto kName = &wire::Census::Matcher::name;
+  const bool same_nodes = std::ranges::equal(row.matchers(), before.matchers(), {}, kName, kName) &&
+                          most_lanes_ == before.most_lanes();
+  // Hosts that have been replaced can spend only beside a silent matcher.
+  const bool covered = lanes_ <= before.lanes() || !MissesMatchers();
+  return same_nodes && covered && row.cut() == before.cut() &&
+                 row.has_doubted_lanes() == before.has_doubted_lanes()
+             ? News::kCanWait
+             : News::kUrgent;
+}
+
+}  // namespace tariff::budget

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "tariff/budget/terms.h"
+#include "tariff/wire/state.pb.h"
+
+namespace tariff::budget {
+
+// What the latest reports say of one region's nodes.
+struct Attendance {
+  enum class Presence { kHeard, kSilent, kLeft };
+  struct Matcher {
+    std::string name;
+    Presence presence = Presence::kHeard;
+    // The oldest among it and its hosts.
+    Version version{};
+    uint32_t lanes = 0;
+  };
+  struct Host {
+    uint64_t process = 0;
+    Presence presence = Presence::kHeard;
+    Version first_version{};
+    uint32_t lanes = 0;
+  };
+
+  std::vector<Matcher> matchers;
+  // One that has just moved may be here twice.
+  std::vector<Host> hosts;
+  // Of hosts that are heard, but have yet to be named.
+  uint64_t unlisted_lanes = 0;
+};
+
+// The planner's count of one region's nodes. A node stays in it until it stops in order, is retired or has
+// been replaced, so the count bounds what can be spending behind a partition. README.md has the rules.
+class Census {
+ public:
+  // What the planner's version says.
+  struct Basis {
+    Version change{};
+    Version restore{};
+    uint64_t expected_lanes = 0;
+    // Set while a restore may have lost matchers.
+    std::optional<uint64_t> doubted_lanes{};
+  };
+  enum class News { kNone, kCanWait, kUrgent };
+
+  Census(Time now, const wire::Census& stored);
+
+  void Take(Time now, const Basis& basis, const Attendance& attendance);
+
+  // The lanes of the hosts that may be working without the last change.
+  uint64_t UnconfirmedLanes() const;
+  // The same after a restore that left the census in doubt. Infinite if no matcher of the region is heard.
+  double DoubtedLanes() const;
+  uint64_t heard_lanes() const { return heard_lanes_; }
+  bool MissesMatchers() const { return heard_matchers_ < matchers_.size(); }
+  bool heard() const { return heard_matchers_ > 0; }
+
+  // Brings a stored row up to date, for the version `next`.
+  News Update(Version next, wire::Census& row) const;
+
+ private:
+  struct Node {
+    uint64_t lanes = 0;
+    Time heard_at;
+    bool heard = false;
+  };
+
+  void Note(Time now, const Attendance::Matcher& matcher);
+  void Note(Time now, const Attendance::Host& host);
+  void DropReplaced(Time now);
+  uint64_t SilentLanes() const;
+
+  std::map<std::string, Node> matchers_;
+  // By process.
+  absl::flat_hash_map<uint64_t, Node> hosts_;
+  // Those of the stored lanes whose hosts this planner has not heard. They all began before `stored_in_`.
+  Node unnamed_;
+  Version stored_in_;
+  // Until then, the expected hosts count too.
+  bool counted_;
+  uint64_t most_matchers_;
+  uint64_t most_lanes_;
+
+  Basis basis_;
+  uint64_t heard_matchers_ = 0;
+  uint64_t heard_lanes_ = 0;
+  uint64_t lanes_ = 0;
+  bool all_listed_ = false;
+  // The range of its hosts' first versions.
+  Version first_joined_{UINT64_MAX};
+  Version last_joined_{};
+  // The last change that all matchers were seen to have, since when, and the last that no node can lack.
+  Version reached_{};
+  Time reached_at_;
+  Version confirmed_{};
+};
+
+}  // namespace tariff::budget

@@ -1,0 +1,101 @@
+#include "tariff/control/census_book.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "tariff/policy/census_rows.h"
+#include "tariff/policy/floors.h"
+
+namespace tariff {
+namespace {
+
+constexpr Duration kCensusPeriod = FromMillis(250);
+// Each write is a version, which goes to every router. Nodes that come or go mostly bring a plan within this
+// time.
+constexpr Duration kGathering = std::chrono::seconds(2);
+
+}  // namespace
+
+void CensusBook::Take(Time now, const Snapshot& snapshot, const ReportBook& reports) {
+  if (std::exchange(version_, snapshot.version()) == snapshot.version() && now < taken_at_ + kCensusPeriod)
+    return;
+  taken_at_ = now;
+  std::erase_if(regions_, [&](const auto& named) {
+    return FindCensus(snapshot.state(), named.first) == nullptr && !snapshot.FindRegion(named.first);
+  });
+  for (const wire::Census& row : snapshot.state().census()) Take(now, snapshot, reports, row);
+  // Earlier releases stored no census.
+  for (const wire::Policy::Region& region : snapshot.policy().regions()) {
+    if (FindCensus(snapshot.state(), region.name()) != nullptr) continue;
+    wire::Census row;
+    row.set_region(region.name());
+    Take(now, snapshot, reports, row);
+  }
+}
+
+void CensusBook::Take(Time now, const Snapshot& snapshot, const ReportBook& reports,
+                      const wire::Census& row) {
+  const uint64_t change = snapshot.state().change().version();
+  auto known = regions_.find(row.region());
+  // An operator has retired some of its nodes.
+  if (known == regions_.end() || (known->second.stored.version() != row.version() && row.version() <= change))
+    known = regions_.insert_or_assign(row.region(), Region{row, budget::Census(now, row)}).first;
+  known->second.stored = row;
+
+  budget::Attendance attendance = reports.Attendance(now, snapshot, row);
+  for (const HeldFloor& floor :
+       row.version() == 0 ? HeldFloors(snapshot.state()) : std::vector<HeldFloor>()) {
+    const bool listed =
+        std::ranges::count(attendance.matchers, floor.matcher, &budget::Attendance::Matcher::name) > 0;
+    if (floor.region == row.region() && floor.lanes > 0 && row.matchers().empty() && !listed)
+      attendance.matchers.push_back({floor.matcher, budget::Attendance::Presence::kSilent});
+  }
+  const std::optional<int> index = snapshot.FindRegion(row.region());
+  budget::Census::Basis basis{Version{change}, Version{snapshot.plan().restored_version()}};
+  if (index) basis.expected_lanes = static_cast<uint64_t>(snapshot.expected_lanes().regions[*index]);
+  if (row.has_doubted_lanes()) basis.doubted_lanes = row.doubted_lanes();
+  known->second.census.Take(now, basis, attendance);
+}
+
+const budget::Census* CensusBook::Find(const std::string& region) const {
+  const auto found = regions_.find(region);
+  return found == regions_.end() ? nullptr : &found->second.census;
+}
+
+void CensusBook::Inform(Time now, std::map<std::string, budget::Giver>& givers) const {
+  std::map<std::string, std::map<std::string, double>> by_cap;
+  for (const auto& [name, region] : regions_) {
+    const wire::Census& row = region.stored;
+    double lanes =
+        row.cut() == 0 ? 0 : static_cast<double>(region.census.UnconfirmedLanes()) * row.host_budget();
+    const double doubted = region.census.DoubtedLanes() * row.host_budget();
+    const std::map<std::string, double> loosest = {{name, row.region_cap()}, {"", row.fleet_cap()}};
+    for (const auto& [scope, cap] : loosest) {
+      if (const auto giver = givers.find(scope); lanes > 0 && giver != givers.end() && std::isfinite(cap))
+        lanes = std::min(lanes, giver->second.SilentShare(now, name) * cap);
+    }
+    for (const auto& [scope, cap] : loosest) {
+      if (const auto giver = givers.find(scope); giver != givers.end())
+        by_cap[scope][name] = std::max(lanes, budget::Within(doubted, giver->second.lanes()));
+    }
+  }
+  for (auto& [scope, giver] : givers) giver.SetSilentSpend(std::move(by_cap[scope]));
+}
+
+std::optional<CensusBook::Rows> CensusBook::Propose(Time now, const Snapshot& snapshot, bool anyway) {
+  using News = budget::Census::News;
+  Rows rows;
+  News news = News::kNone;
+  for (const auto& [name, region] : regions_) {
+    wire::Census row = region.stored;
+    news = std::max(news, region.census.Update(Version{Number(snapshot.version()) + 1}, row));
+    if (snapshot.FindRegion(name) || (row.cut() != 0 && !row.matchers().empty()) || row.has_doubted_lanes())
+      rows.Add(std::move(row));
+  }
+  urgent_since_ = news == News::kUrgent ? std::min(urgent_since_, now) : kNever;
+  if (news == News::kNone || (!anyway && urgent_since_ > now - kGathering)) return std::nullopt;
+  return rows;
+}
+
+}  // namespace tariff

@@ -1,0 +1,70 @@
+#include "tariff/policy/census_rows.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <optional>
+
+#include "tariff/policy/budgets.h"
+#include "tariff/policy/named.h"
+
+namespace tariff {
+namespace {
+
+// The host budget, the region's cap and the fleet's.
+using Limits = std::array<double, 3>;
+
+// Hosts of a region that the policy lacks spend nothing.
+Limits LimitsOf(const wire::State& state, const std::vector<std::optional<double>>& caps,
+                const std::string& region) {
+  const std::optional<int> index = PlaceOf(state.policy().regions(), region);
+  if (!index) return {};
+  const auto lanes = [&](const std::string& scope, const std::optional<double>& cap) {
+    return cap && std::ranges::count(state.caps(), scope, &wire::Cap::region) > 0 ? *cap : HUGE_VAL;
+  };
+  return {state.policy().host_budget(), lanes(region, caps[*index]), lanes("", caps.back())};
+}
+
+Limits Looser(const Limits& a, const Limits& b) {
+  return {std::max(a[0], b[0]), std::max(a[1], b[1]), std::max(a[2], b[2])};
+}
+
+}  // namespace
+
+const wire::Census* FindCensus(const wire::State& state, const std::string& region) {
+  const auto row = std::ranges::find(state.census(), region, &wire::Census::region);
+  return row == state.census().end() ? nullptr : &*row;
+}
+
+void OpenCensus(wire::State& state) {
+  for (const wire::Policy::Region& region : state.policy().regions()) {
+    if (FindCensus(state, region.name()) == nullptr) state.add_census()->set_region(region.name());
+  }
+}
+
+void CarryCensus(const wire::State& before, wire::State& after) {
+  OpenCensus(after);
+  const std::vector<std::optional<double>> old_caps = CapLanes(before.policy());
+  const std::vector<std::optional<double>> caps = CapLanes(after.policy());
+  for (wire::Census& row : *after.mutable_census()) {
+    const Limits stated = LimitsOf(after, caps, row.region());
+    Limits loosest = Looser(stated, LimitsOf(before, old_caps, row.region()));
+    if (row.cut() != 0) loosest = Looser(loosest, {row.host_budget(), row.region_cap(), row.fleet_cap()});
+    row.set_cut(loosest == stated ? 0 : row.cut() != 0 ? row.cut() : after.version());
+    row.set_host_budget(loosest[0]);
+    row.set_region_cap(loosest[1]);
+    row.set_fleet_cap(loosest[2]);
+  }
+}
+
+std::string StandInName(const std::string& region) { return region + "/unknown"; }
+
+std::vector<std::string> CountedNames(const wire::Census& row) {
+  std::vector<std::string> names;
+  for (const wire::Census::Matcher& matcher : row.matchers()) names.push_back(matcher.name());
+  if (row.has_doubted_lanes() || (row.version() == 0 && row.cut() != 0 && names.empty()))
+    names.push_back(StandInName(row.region()));
+  return names;
+}
+
+}  // namespace tariff

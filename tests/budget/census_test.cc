@@ -1,0 +1,185 @@
+#include "tariff/budget/census.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tariff/economy/random.h"
+#include "tariff/policy/census_rows.h"
+#include "tariff/policy/floors.h"
+#include "tariff/policy/succession.h"
+
+namespace tariff::budget {
+namespace {
+
+using namespace std::chrono_literals;
+using enum Attendance::Presence;
+
+// One region, its stored state and its planner's census. Silent nodes can all reach each other.
+class Region {
+ public:
+  struct Node {
+    uint64_t id = 0;
+    // 0 for a matcher.
+    uint32_t lanes = 0;
+    Version first{};
+    Version version{};
+    double cap = HUGE_VAL;
+    Attendance::Presence presence = kHeard;
+    bool runs = true;
+  };
+
+  Region() {
+    policy_.set_host_budget(1);
+    policy_.set_fleet_budget(1);
+    wire::Policy::Region& region = *policy_.add_regions();
+    region.set_name("east");
+    region.set_budget(1);
+    state_ = FirstState(policy_);
+    RestartCoordinators();
+    for (const uint32_t lanes : {0, 0, 1, 2, 4}) Start(lanes);
+    Run(1s);
+  }
+
+  std::vector<Node>& nodes() { return nodes_; }
+  const wire::Census& stored() const { return state_.census(0); }
+  void Start(uint32_t lanes) { nodes_.push_back({nodes_.size() + 1, lanes, Version{state_.version()}}); }
+  void Deliver(Node& node) const {
+    node.version = Version{state_.version()};
+    node.cap = cap();
+  }
+  void RestartCoordinators() { census_.emplace(now_, stored()); }
+  void SetCap(double lanes) {
+    std::isfinite(lanes) ? policy_.set_fleet_budget_lanes(lanes) : policy_.clear_fleet_budget_lanes();
+    state_ = WithPolicy(state_, policy_);
+    state_.mutable_change()->set_version(state_.version());
+  }
+  void RetireMatcher(uint64_t id) {
+    SetCap(cap());
+    Retire(std::to_string(id), state_);
+    RestartCoordinators();
+  }
+  // The planner takes the census at the end of that time, and stores it.
+  void Run(Duration length) {
+    now_ += length;
+    Attendance attendance;
+    for (Node& node : nodes_) {
+      if (node.presence == kSilent) continue;
+      Deliver(node);
+      if (node.lanes == 0)
+        attendance.matchers.push_back({std::to_string(node.id), node.presence, node.version});
+      // As if each had just changed its matcher.
+      if (node.lanes > 0)
+        attendance.hosts.insert(attendance.hosts.end(), 2, {node.id, node.presence, node.first, node.lanes});
+    }
+    census_.value().Take(now_, {Version{state_.change().version()}}, attendance);
+    if (census_.value().Update(Version{state_.version() + 1}, *state_.mutable_census(0)) !=
+        Census::News::kNone)
+      state_.set_version(state_.version() + 1);
+  }
+
+  uint64_t Counted() const { return stored().cut() != 0 ? census_.value().UnconfirmedLanes() : 0; }
+  // The loosest cap that a running matcher has.
+  double TrueCap() const {
+    double loosest = 0;
+    for (const Node& node : nodes_) loosest = std::max(loosest, node.runs && node.lanes == 0 ? node.cap : 0);
+    return loosest;
+  }
+  // The lanes that can work under a looser cap than the stored one.
+  uint64_t TrueLanes() const {
+    uint64_t lanes = 0;
+    for (const Node& node : nodes_) lanes += node.runs && node.cap > cap() ? node.lanes : 0;
+    return TrueCap() > cap() ? lanes : 0;
+  }
+
+ private:
+  double cap() const { return policy_.has_fleet_budget_lanes() ? policy_.fleet_budget_lanes() : HUGE_VAL; }
+
+  Time now_ = Time(1h);
+  wire::Policy policy_;
+  wire::State state_;
+  std::optional<Census> census_;
+  std::vector<Node> nodes_;
+};
+
+// A spell cuts some nodes off at once. Anything may then happen, until they return.
+void RunSpell(Random& random, Region& region, int& missed) {
+  for (Region::Node& node : region.nodes()) {
+    if (node.runs && random.Uniform() < 0.4) node.presence = kSilent;
+  }
+  for (int step = 0; step < 12; ++step) {
+    Region::Node& node = region.nodes()[random.Next() % region.nodes().size()];
+    const uint64_t move = random.Next() % 8;
+    if (move == 0) region.RestartCoordinators();
+    if (move == 1) region.SetCap(HUGE_VAL);
+    if (move == 2 || move == 3) region.SetCap(static_cast<double>(1 + random.Next() % 8));
+    if (move == 4) region.Deliver(node);
+    if (move == 5 && node.runs) {
+      node.runs = false;
+      node.presence = node.presence == kHeard && random.Uniform() < 0.5 ? kLeft : kSilent;
+    }
+    if (move == 6) region.Start(random.Next() % 3);
+    region.Run(random.Uniform() < 0.3 ? Duration(1h) : Duration(1s));
+    ASSERT_GE(region.Counted(), region.TrueLanes());
+    if (region.TrueLanes() == 0) continue;
+    ASSERT_GE(region.stored().fleet_cap(), region.TrueCap());
+    ++missed;
+  }
+  for (Region::Node& node : region.nodes()) node.presence = node.runs ? kHeard : node.presence;
+  region.Run(1s);
+}
+
+TEST(Census, NeverCountsLessThanSilentHostsCanSpendThroughFirstCutsAndRestartsOfAllCoordinators) {
+  int missed = 0;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(Random::Mix(seed));
+    Region region;
+    for (int spell = 0; spell < 4; ++spell) ASSERT_NO_FATAL_FAILURE(RunSpell(random, region, missed));
+  }
+  EXPECT_GT(missed, 1000);
+}
+
+TEST(Census, NeitherTimeNorReplacementsFreeASideThatMissedAFirstCut) {
+  Region region;
+  for (const int cut_off : {1, 4}) region.nodes()[cut_off].presence = kSilent;
+  region.SetCap(5);
+  for (const uint32_t lanes : {0, 4}) region.Start(lanes);
+  for (int day = 0; day < 3; ++day) {
+    region.Run(24h);
+    EXPECT_EQ(region.Counted(), 4);
+    region.RestartCoordinators();
+  }
+  region.RetireMatcher(2);
+  region.Run(11s);
+  EXPECT_EQ(region.Counted(), 0);
+  EXPECT_EQ(region.stored().lanes(), 7);
+}
+
+TEST(Census, NodesThatCrashAndAreReplacedInTurnLeaveNoTrace) {
+  Region region;
+  for (size_t index = 0; index < 20; ++index) {
+    region.nodes()[index].presence = kSilent;
+    region.Start(region.nodes()[index].lanes);
+    region.Run(1s);
+    if (index % 3 == 0) region.RestartCoordinators();
+    for (int round = 0; round < 2; ++round) region.Run(11s);
+  }
+  EXPECT_EQ(region.stored().matchers_size(), 2);
+  EXPECT_EQ(region.stored().lanes(), 7);
+}
+
+TEST(Census, NodesThatStopInOrderGoAtOnce) {
+  Region region;
+  for (const int stopped : {1, 4}) region.nodes()[stopped].presence = kLeft;
+  region.Run(1s);
+  EXPECT_EQ(region.stored().matchers_size(), 1);
+  EXPECT_EQ(region.stored().lanes(), 3);
+}
+
+}  // namespace
+}  // namespace tariff::budget

@@ -1,0 +1,150 @@
+// Cuts that silent hosts miss, whatever the coordinators forget.
+#include "absl/strings/str_format.h"
+#include "failures/reshaping.h"
+
+namespace tariff::lab {
+namespace {
+
+Scenario TwoRegions(Duration duration, int west_expected = 4) {
+  return Script(duration, absl::StrFormat(R"(
+    regions.east = { hosts = { gen2 = 4 }, rate = 150, rtt_ms = { west = 10 } }
+    regions.west = { hosts = { gen2 = 4 }, expected = { gen2 = %d }, rate = 150 })",
+                                          west_expected));
+}
+
+PolicyEdit CapAt(double lanes) {
+  return [lanes](wire::Policy& policy) { policy.set_fleet_budget_lanes(lanes); };
+}
+
+std::vector<NodeId> All(Reshaping& trial, Kind kind) { return trial.run().fleet().layout().Find(kind); }
+
+void Restart(Reshaping& trial, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) trial.engine().Kill(node);
+  for (const NodeId node : nodes) trial.engine().Start(node);
+}
+
+NodeId Standby(Reshaping& trial) {
+  return trial.Find(Kind::kMatcher,
+                    trial.Metric(trial.Find(Kind::kMatcher), "tariff_matcher_attached_hosts") > 0 ? 1 : 0);
+}
+
+TEST(UnconfirmedCut, IsMadeUpForAndNotInForceThoughItsHostsMovedToAStandbyUnseen) {
+  Reshaping trial(Script(16s, "regions.east = { hosts = { gen2 = 8 }, rate = 500 }"));
+  const std::vector<NodeId> hosts = All(trial, Kind::kHost);
+  trial.Until(3s);
+  trial.Partition({hosts[0], hosts[1], hosts[2], Standby(trial), trial.Find(Kind::kGateway)});
+  trial.Until(8s);
+  trial.Edit(CapAt(5));
+  trial.Until(12s);
+  EXPECT_FALSE(trial.Status().in_force());
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(11s, 16s), 1.05 * 5);
+  EXPECT_GT(trial.Lanes(12s, 16s), 0.9 * 5);
+}
+
+TEST(UnconfirmedCut, OfACapIsMadeUpForByCoordinatorsThatHaveRestarted) {
+  Reshaping trial(TwoRegions(24s), WithFirstPolicy(CapAt(6)));
+  trial.Until(6s);
+  trial.CutOffCell(kWest);
+  trial.Edit(CapAt(3.5));
+  trial.Until(13s);
+  Restart(trial, All(trial, Kind::kCoordinator));
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(13s, 24s), 1.05 * 3.5);
+}
+
+TEST(UnconfirmedCut, IsMadeUpForIfItUndoesARaiseThatWasNeverReported) {
+  Reshaping trial(TwoRegions(19s), WithFirstPolicy(CapAt(5)));
+  trial.Until(6s);
+  trial.Edit(CapAt(20));
+  trial.Until(trial.run().now() + 20ms);
+  trial.CutOffCell(kWest);
+  trial.Until(13s);
+  trial.Edit(CapAt(5));
+  trial.run().Finish();
+  EXPECT_GT(trial.Lanes(16s, 19s, kWest), 2);
+  EXPECT_LE(trial.MostLanes(16s, 19s), 1.05 * 5);
+}
+
+TEST(UnconfirmedCut, ThatNoMatcherHeardOfAtFirstHasFloorsAndIsMadeUpFor) {
+  Reshaping trial(TwoRegions(18s));
+  trial.Until(3s);
+  std::set<sim::MachineId> control;
+  for (const Kind kind : {Kind::kCoordinator, Kind::kStore}) {
+    for (const NodeId node : All(trial, kind)) control.insert(node);
+  }
+  trial.Partition(control);
+  trial.Until(8s);
+  trial.Edit(CapAt(5));
+  EXPECT_EQ(trial.newest().caps(0).floors().entries_size(), 4);
+  trial.CutOffCell(kWest);
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(13s, 18s), 1.05 * 5);
+  EXPECT_EQ(trial.Unanswered(10s), 0);
+}
+
+TEST(UnconfirmedCut, IsMadeUpForIfMatchersRestartAcrossItAndAgainAmongHostsThatMissedIt) {
+  Reshaping trial(TwoRegions(18s));
+  trial.Until(3s);
+  const Cell& west = trial.cell(kWest);
+  std::set<sim::MachineId> island(west.hosts.begin(), west.hosts.end());
+  island.insert(trial.Find(Kind::kGateway, 0, kWest));
+  trial.Partition(island);
+  Restart(trial, west.matchers);
+  trial.Until(6s);
+  trial.Edit(CapAt(5));
+  trial.Until(8500ms);
+  trial.CutOffCell(kWest);
+  Restart(trial, west.matchers);
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(13s, 18s), 1.05 * 5);
+}
+
+TEST(UnconfirmedCut, CostsNothingForDeadHostsWhoseMatchersHaveIt) {
+  Reshaping trial(TwoRegions(10s));
+  trial.Until(3s);
+  for (const int host : {0, 1}) trial.engine().Kill(trial.cell(kWest).hosts[host]);
+  trial.Until(4s);
+  trial.Edit(CapAt(4));
+  trial.Until(5s);
+  EXPECT_TRUE(trial.Status().in_force());
+  trial.run().Finish();
+  EXPECT_GT(trial.Lanes(7s, 10s), 0.9 * 4);
+}
+
+TEST(UnconfirmedCut, ComesIntoForceAndCostsNoMoreOnceTheDeadAreRetired) {
+  Reshaping trial(TwoRegions(15s));
+  trial.Until(3s);
+  trial.KillCell(kWest);
+  trial.Until(7s);
+  trial.Edit(CapAt(3));
+  trial.Until(9s);
+  EXPECT_FALSE(trial.Status().in_force());
+  trial.Retire("west");
+  trial.Until(11s);
+  EXPECT_TRUE(trial.Status().in_force());
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(6s), 0);
+  EXPECT_GT(trial.Lanes(12s, 15s), 0.9 * 3);
+}
+
+TEST(UnconfirmedCut, AfterARestoreASilentRegionCountsForMoreHostsThanItExpects) {
+  Reshaping trial(TwoRegions(26s, /*west_expected=*/1), WithFirstPolicy(CapAt(4)));
+  trial.Until(8s);
+  trial.CutOffCell(kWest);
+  trial.Until(10s);
+  std::vector<NodeId> others = All(trial, Kind::kCoordinator);
+  others.insert(others.end(), trial.cell(kEast).matchers.begin(), trial.cell(kEast).matchers.end());
+  others.insert(others.end(), {trial.Find(Kind::kGateway, 0), trial.Find(Kind::kGateway, 1),
+                               trial.Find(Kind::kGateway, 1, kWest)});
+  for (const NodeId node : others) trial.engine().Kill(node);
+  trial.Restore(trial.run().fleet().store().versions().front()->state(), Version{1000});
+  for (const NodeId node : others) trial.engine().Start(node);
+  trial.run().Finish();
+  EXPECT_GT(trial.Lanes(22s, 26s, kWest), 1.2);
+  EXPECT_LE(trial.MostLanes(22s, 26s), 1.05 * 4);
+  EXPECT_EQ(trial.Unanswered(22s), 0);
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -163,6 +163,9 @@ TEST_P(ForgottenRestore, UndoesNoLaterChangeWhenARouterReturnsWithIt) {
   GetParam() ? RestoreStore(backup, kRightClock) : store().Rewind(old_disk);
   Restart(others);
   RunFor(5s);
+  // Otherwise they would know which restore came last.
+  Restart(coordinators_);
+  RunFor(3s);
   const Version cut{SetBudget(0.5)};
   engine().Resume(away);
   RunFor(6s);
@@ -173,6 +176,22 @@ TEST_P(ForgottenRestore, UndoesNoLaterChangeWhenARouterReturnsWithIt) {
   ASSERT_TRUE(RestoreCopy(cut).has_changed());
   RunFor(3s);
   EXPECT_EQ(Node(away).snapshot()->policy().fleet_budget(), 0.5);
+}
+
+TEST_F(Restores, RoutersThatHoldAnEarlierOneTakeTheNextThoughTheyWereNotHeard) {
+  const SnapshotPtr backup = store().newest();
+  RestoreStore(backup, kFastClock);
+  RunFor(3s);
+  CutRoutersFromCoordinators();
+  RestoreStore(backup, kRightClock);
+  Restart(coordinators_);
+  RunFor(5s);
+  ASSERT_NE(SetBudget(0.95), 0);
+  Heal();
+  RunFor(10s);
+  EXPECT_FALSE(StatusAt(coordinators_[0]).store_behind());
+  for (const NodeId matcher : All(Kind::kMatcher))
+    EXPECT_EQ(Node(matcher).snapshot()->policy().fleet_budget(), 0.95);
 }
 
 struct Disks {

@@ -127,13 +127,19 @@ std::optional<wire::State> Refill::StoreRoutersCopy() const {
   const wire::State& own = mesh_.snapshot()->state();
   const wire::LineageTip tip = TipOf(routers_copy_->state());
   if (!SurelyLacks(own, tip)) return std::nullopt;
+  wire::State next = own;
+  next.set_version(own.version() + 1);
+  // This process has followed the store since that restore, so one that it does not know came before.
+  if (HasRestore(own, witnessed_restore_) && !HasRestore(routers_copy_->state(), witnessed_restore_) &&
+      tip.restore() != 0 && !HasRestore(own, tip.restore())) {
+    for (const uint64_t id : routers_copy_->state().lineage().restores()) ListEarlierRestore(id, next);
+    return next;
+  }
   // Only a copy that adds to the kept one takes its place.
   if (AwaitsRestore(own, kRouters)) {
     const wire::LineageTip& kept = own.lost_versions().at(kRouters);
     if (SameHistory(kept, tip) || !AccountsFor(routers_copy_->state(), kept)) return std::nullopt;
   }
-  wire::State next = own;
-  next.set_version(own.version() + 1);
   (*next.mutable_lost_versions())[kRouters] = tip;
   next.set_other_history(routers_copy_->packing().abridged() + routers_copy_->packing().tables());
   if (next.other_history().size() + mesh_.snapshot()->Record().size() > kMostBytesWithCopy)
@@ -326,7 +332,10 @@ std::optional<wire::State> Refill::TakenUp(Time now, const Snapshot& restored) c
 }
 
 std::optional<wire::State> Refill::Propose(Time now) {
-  if (const SnapshotPtr restored = store_.BareRestore()) return TakenUp(now, *restored);
+  if (const SnapshotPtr restored = store_.BareRestore()) {
+    witnessed_restore_ = IdOfRestore(restored->state());
+    return TakenUp(now, *restored);
+  }
   if (!mesh_.snapshot()) return First();
   const SnapshotPtr kept = Fullest();
   return kept && HasSeenTheNewest(now, *kept) ? std::optional(Refilled(*kept)) : std::nullopt;

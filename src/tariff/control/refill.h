@@ -91,6 +91,8 @@ class Refill {
   // The one that its version keeps, and the bytes of that.
   SnapshotPtr stored_copy_;
   std::string stored_bytes_;
+  // The last restore that this process has found in the store before anyone took it up.
+  uint64_t witnessed_restore_ = 0;
 };
 
 }  // namespace tariff

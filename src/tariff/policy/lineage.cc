@@ -160,6 +160,13 @@ void EnterRestore(uint64_t id, wire::State& restore) {
   restore.clear_lost_versions();
 }
 
+void ListEarlierRestore(uint64_t id, wire::State& state) {
+  const uint64_t last = LastRestore(state);
+  if (last != 0) state.mutable_lineage()->mutable_restores()->RemoveLast();
+  ListRestore(id, state);
+  ListRestore(last, state);
+}
+
 bool HasRestore(const wire::State& state, uint64_t id) {
   return std::ranges::count(state.lineage().restores(), id) > 0;
 }

@@ -46,6 +46,8 @@ void GiveUp(const wire::State& other, wire::State& restore);
 void GiveUp(const wire::LineageTip& other, wire::State& restore);
 void ListRestore(uint64_t id, wire::State& state);
 void EnterRestore(uint64_t id, wire::State& restore);
+// Has the last restore give up one that it knew nothing of.
+void ListEarlierRestore(uint64_t id, wire::State& state);
 bool HasRestore(const wire::State& state, uint64_t id);
 // The version that first held that restore, or that of `state` if the lineage has forgotten which.
 Version VersionOfRestore(const wire::State& state, uint64_t id);

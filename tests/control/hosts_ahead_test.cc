@@ -65,6 +65,21 @@ TEST_F(NodesAheadOfTheStore, RoutersKeepALostCutAndStayNamedThoughTheCoordinator
   ExpectNamedUntilARestore(held, "matcher-0");
 }
 
+TEST_F(NodesAheadOfTheStore, NoChangeIsInForceWhereRoutersAreThoughTheyHaveNeverReported) {
+  const size_t old_disk = 1;
+  SetBudget(0.95);
+  RunFor(1s);
+  store().Rewind(old_disk);
+  CutRoutersFromCoordinators();
+  Restart(coordinators_);
+  RunFor(4s);
+  const Version change{SetBudget(0.96)};
+  Heal();
+  RunFor(3s);
+  for (const NodeId node : coordinators_)
+    EXPECT_THAT(DescribeLacking(StatusAt(node), change), testing::HasSubstr("has lost"));
+}
+
 TEST_F(NodesAheadOfTheStore, ARestoreRefusesANumberThatBothHistoriesHave) {
   const size_t old_disk = store().versions().size();
   for (int step = 0; step < 20; ++step) SetBudget(0.6 - step * 0.001);

@@ -73,6 +73,7 @@ class Surveyor {
   // A node is not behind while its report may be older than the change.
   void NameIfLagging(int region, const std::string& name, bool fresh, uint64_t version) {
     if (const auto ahead = ahead_.extract(name)) {
+      regions_[region].in_force = 0;
       if (auto* named = AddLaggard(
               region, [&] { return name; }, false, Number(ahead.mapped()->version)))
         named->set_ahead(true);

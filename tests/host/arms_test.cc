@@ -45,18 +45,23 @@ TEST_F(ArmsAtAHost, APinnedRequestFallsBackOnlyToItsOwnSidesDepths) {
   EXPECT_EQ(ServeWidest(true), "wide");
 }
 
-using HoldoutAtAHost = SchedulerRig;
-
-TEST_F(HoldoutAtAHost, IsNotAnsweredAtADepthThatItsEstimateLeavesOut) {
-  Start(1, std::string("learning.holdout = { share = 0.5, depth = 'widest' }") + kCatalog);
+TEST_F(ArmsAtAHost, ATrialsUserIsNotAnsweredAtADepthThatItsEstimateLeavesOut) {
+  wire::Policy policy = snapshot_->policy();
+  wire::Policy::Product& candidate = *policy.mutable_rollout()->mutable_candidate();
+  *candidate.mutable_depths() = policy.depths();
+  policy.mutable_depths()->erase(std::ranges::find(policy.depths(), "widest", &wire::Policy::Depth::name));
+  policy.mutable_rollout()->set_trial_depth("widest");
+  snapshot_ = Snapshot::Make(FirstState(policy)).value();
+  pace().Adopt(now_, pipeline().catalog(), std::vector<float>(policy.scorers_size(), 1));
   item_us_["light"] = 200;
-  const auto hold_out = [&](wire::Work& work) {
+  const auto in_trial = [&](wire::Work& work) {
     const Catalog& catalog = pipeline().catalog();
     OfferOnly(catalog, ~(DepthSet{1} << catalog.FindDepth("wide").value_or(1)), work);
-    work.mutable_study()->set_holdout(true);
     work.set_fixed_depth(catalog.FindDepth("widest").value_or(kBaseline));
+    work.mutable_study()->set_candidate(true);
+    work.mutable_study()->set_explored_depth(work.fixed_depth());
   };
-  EXPECT_EQ(Serve(hold_out), "base");
+  EXPECT_EQ(Serve(in_trial), "base");
 }
 
 }  // namespace

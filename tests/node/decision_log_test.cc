@@ -49,5 +49,16 @@ TEST(DecisionLog, KeepsTheNewestAsJsonWithinItsBound) {
   fs::remove_all(folder);
 }
 
+TEST(DecisionLog, GoesOnUnderItsNameAfterItsFileIsDeleted) {
+  const fs::path file = testing::TempDir() + "tariff-rotated-" + std::to_string(getpid()) + ".jsonl";
+  const Catalog catalog(LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value());
+  auto log = DecisionLog::Open(file, 1 << 20).value();
+  fs::remove(file);
+  log->Write({catalog, wire::Work(), v1::Answer()});
+  log.reset();
+  EXPECT_TRUE(fs::exists(file) && fs::file_size(file) > 0);
+  fs::remove(file);
+}
+
 }  // namespace
 }  // namespace tariff

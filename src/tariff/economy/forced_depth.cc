@@ -11,8 +11,6 @@ std::optional<int> PinnedDepth(const Pipeline& pipeline, const wire::Work& work)
 
 std::optional<int> AssignedDepth(const Pipeline& pipeline, const wire::Work& work) {
   const wire::Study& study = work.study();
-  if (study.holdout() && !PinnedDepth(pipeline, work))
-    return pipeline.catalog().FindDepth(pipeline.learning().holdout_depth());
   if (!pipeline.staged() || !study.has_explored_depth()) return std::nullopt;
   // Its gateway names no depth if the caller's estimate leaves the trial's out.
   const Arm& arm = pipeline.arm(study.candidate());

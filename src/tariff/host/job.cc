@@ -223,9 +223,8 @@ void Job::KeepToArm(bool candidate) {
 void Job::DropLeftOut(const wire::Work& work) {
   if (!work.study().partial()) return;
   for (int depth = 1; depth < work.gain_size(); ++depth) {
-    const float step = work.gain(depth) - work.gain(pipeline_.catalog().depths()[depth].parent);
-    // An experiment's bid gives such a depth no gain at all.
-    if (step == 0 || (fixed_ && step < 0)) allowed_ &= ~(DepthSet{1} << depth);
+    if (work.gain(depth) == work.gain(pipeline_.catalog().depths()[depth].parent))
+      allowed_ &= ~(DepthSet{1} << depth);
   }
   servable_ &= allowed_;
 }

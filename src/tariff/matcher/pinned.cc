@@ -29,8 +29,7 @@ std::optional<Match> MatchTail(Time now, std::span<const PoolView> pools, const 
   return best;
 }
 
-// A host that lacks the depth runs as many of its stages as it can. The two hosts divide the time by their
-// costs, but the second gets from a quarter to a half of it.
+// A host that lacks the depth runs as many of its stages as it can, in half of the time.
 void AddHandoff(Time now, std::span<const PoolView> pools, const ProductView& product, const wire::Work& work,
                 Duration time_left, Match& match) {
   const Stock& stock = *product.On(match.pool);
@@ -39,20 +38,16 @@ void AddHandoff(Time now, std::span<const PoolView> pools, const ProductView& pr
   const std::vector<Splits::Head>& heads = product.pipeline->splits().heads();
   wire::Handoff terms;
   Compute longest;
-  Compute rest;
   for (const Splits::Head& head : heads) {
-    const std::optional<Match> tail = Holds(stock.resumable, head.scorers)
-                                          ? MatchTail(now, pools, product, work, match, head, match.depth)
-                                          : std::nullopt;
-    terms.add_worth(tail ? 1 : 0);
-    if (!tail) continue;
-    const Compute cost = CostOf(head.stages, stock.ItemCosts(product.catalog(), work), stock.call);
-    if (cost > longest) std::tie(longest, rest) = std::pair(cost, tail->cost);
+    const bool sold = Holds(stock.resumable, head.scorers) &&
+                      MatchTail(now, pools, product, work, match, head, match.depth);
+    terms.add_worth(sold ? 1 : 0);
+    if (sold)
+      longest = std::max(longest, CostOf(head.stages, stock.ItemCosts(product.catalog(), work), stock.call));
   }
   if (longest == Compute{}) return;
+  terms.set_reserved_us(time_left.count() / 2);
   match.cost = longest / host.speed;
-  terms.set_reserved_us(
-      FromMillis(Millis(time_left) * std::clamp(rest / (match.cost + rest), 0.25F, 0.5F)).count());
   match.handoff = std::make_shared<wire::Handoff>(std::move(terms));
 }
 

@@ -7,13 +7,18 @@
 namespace tariff {
 namespace {
 
-// Whether its host has the time for the match's depth, and holds it or hands it off.
-bool Reaches(Time now, std::span<const PoolView> pools, const ProductView& product, const Match& match,
-             Duration time_left) {
-  const HostView& host = pools[match.pool].hosts[match.host];
-  if (match.handoff) time_left -= Duration(match.handoff->reserved_us());
-  return (match.handoff || Has(product.On(match.pool)->DepthsOn(match.host), match.depth)) &&
-         match.cost * host.speed <= host.MostCost(time_left, host.BacklogMs(now));
+// A host that has the time for the depth of the request's trial, and holds it or hands it off.
+std::optional<Match> MatchTrial(Time now, std::span<const PoolView> pools, const ProductView& product,
+                                const wire::Work& work, Duration time_left) {
+  const std::optional<int> depth = AssignedDepth(*product.pipeline, work);
+  std::optional<Match> match =
+      depth ? MatchAtDepth(now, pools, product, work, time_left, *depth) : std::nullopt;
+  if (!match) return match;
+  const HostView& host = pools[match->pool].hosts[match->host];
+  if (match->handoff) time_left -= Duration(match->handoff->reserved_us());
+  const bool held = match->handoff || Has(product.On(match->pool)->DepthsOn(match->host), match->depth);
+  return held && match->cost * host.speed <= host.MostCost(time_left, host.BacklogMs(now)) ? match
+                                                                                           : std::nullopt;
 }
 
 }  // namespace
@@ -42,17 +47,17 @@ std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> 
     if (const std::optional<Match> match = MatchLeaving(now, pools, product, work, time_left))
       return Trade{*match, std::nullopt};
   }
-  if (const std::optional<int> assigned = AssignedDepth(*product.pipeline, work)) {
-    const std::optional<Match> match = MatchAtDepth(now, pools, product, work, time_left, *assigned);
-    if (match && Reaches(now, pools, product, *match, time_left)) return Trade{*match, std::nullopt};
-  }
+  const auto by_price = [&] {
+    return affinity != nullptr ? market_->ChooseWarm(now, pools, product, work, time_left, *affinity)
+                               : market_->Choose(now, pools, product, work, time_left);
+  };
   const std::optional<int> pinned = PinnedDepth(*product.pipeline, work);
-  if (affinity != nullptr && !pinned) {
-    const std::optional<Match> match = market_->ChooseWarm(now, pools, product, work, time_left, *affinity);
-    return match ? std::optional(Trade{*match, std::nullopt}) : std::nullopt;
-  }
-  const std::optional<Match> match = pinned ? MatchAtDepth(now, pools, product, work, time_left, *pinned)
-                                            : market_->Choose(now, pools, product, work, time_left);
+  const std::optional<Match> tried = MatchTrial(now, pools, product, work, time_left);
+  if (tried && (pinned || !tried->handoff)) return Trade{*tried, std::nullopt};
+  const std::optional<Match> match =
+      pinned ? MatchAtDepth(now, pools, product, work, time_left, *pinned) : by_price();
+  // The market divides a handoff's time better, so one is forced only where the trial's bid does not buy it.
+  if (tried && !(match && match->handoff)) return Trade{*tried, std::nullopt};
   if (!match) return std::nullopt;
   Trade trade{*match, std::nullopt};
   if (!pinned || !product.pipeline->shadow()) return trade;

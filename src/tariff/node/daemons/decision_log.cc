@@ -44,6 +44,7 @@ class RotatingFile {
   }
 
   absl::Status Append(std::string_view line) {
+    if (file_ && !HasItsName()) file_ = Descriptor();
     struct stat file {};
     if (file_ && fstat(file_.get(), &file) == 0 && file.st_size + line.size() > max_bytes_) {
       const fs::path older = fs::path(path_).replace_extension(".1" + path_.extension().string());
@@ -55,6 +56,14 @@ class RotatingFile {
   }
 
  private:
+  // False once a tool such as logrotate has moved or deleted it.
+  bool HasItsName() const {
+    struct stat own {};
+    struct stat named {};
+    return fstat(file_.get(), &own) == 0 && stat(path_.c_str(), &named) == 0 && own.st_dev == named.st_dev &&
+           own.st_ino == named.st_ino;
+  }
+
   absl::Status Failure() const {
     return absl::InvalidArgumentError("cannot write " + path_.string() + ": " +
                                       std::generic_category().message(errno));

@@ -1,4 +1,6 @@
 // Operators' restores that are late, doubled, failed, or timed by wrong clocks.
+#include <gtest/gtest-spi.h>
+
 #include <map>
 #include <set>
 
@@ -145,6 +147,17 @@ TEST_F(Restores, ARecoveryKeepsAChangeThatCoordinatorsHold) {
   RunFor(4s);
   EXPECT_EQ(StoredBudget(), 0.5);
   EXPECT_NE(SetBudget(0.6), 0);
+}
+
+// That release enters no restore in the lineage, so the store seems only to have lost changes.
+using KnownBugOfUpgrades = Restores;
+TEST_F(KnownBugOfUpgrades, ARestoreThatACoordinatorOfTheFourthReleaseTakesUpIsUndone) {
+  SetBudget(0.5);
+  const wire::State bare = RestoredState(store().newest()->state(), Version{kRightClock});
+  SetBudget(0.8);
+  store().Restore(Snapshot::Make(TakeUpRestore(bare, store().newest()->state())).value());
+  RunFor(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(StoredBudget(), 0.5), "StoredBudget");
 }
 
 // The store forgets the first restore by a second one, or by an old disk.

@@ -89,6 +89,12 @@ absl::StatusOr<std::string> Foresee(const Operator& fleet, wire::ChangeRequest& 
   if (!status.ok()) return status.status();
   if (absl::Status known = CheckHosts(*status, request, current.policy(), *proposal->policy); !known.ok())
     return known;
+  // An exact apply asks for all that it lacks to be removed.
+  if (!force && !request.apply().exact()) {
+    if (absl::Status unused = CheckRemovesNothingInUse(current.policy(), *proposal->policy, *status);
+        !unused.ok())
+      return unused;
+  }
   const std::vector<std::string> running = RunningHosts(*status);
   std::map<std::string, double> mix;
   for (const auto& product : status->products())

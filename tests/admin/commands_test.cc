@@ -14,7 +14,7 @@
 #include "tariff/admin/rollback.h"
 #include "tariff/admin/stage_change.h"
 #include "tariff/policy/cells.h"
-#include "tariff/policy/named.h"
+#include "tariff/policy/history_length.h"
 #include "tariff/policy/products.h"
 
 namespace tariff {
@@ -294,6 +294,65 @@ TEST_F(Commands, AllCapsThatAreDueBeginInOneChange) {
     Must(absl::StrCat("set_cap { name: 'c", cap, "' lanes: 3 start: 2000 }"));
   Pass(1000);
   EXPECT_THAT(policy().power_caps(), testing::Each(testing::Property(&wire::Policy::PowerCap::start, 0)));
+}
+
+TEST_F(Commands, ARegionsCapGoesOnlyIfAskedAndReturnsWithIt) {
+  Must("set_cap { name: 'heat' region: 'east' lanes: 3 }");
+  Must("drain { names: 'east/old/1' }");
+  const wire::State good = state;
+  wire::Policy file = SamplePolicy();
+  file.mutable_cells()->RemoveLast();
+  file.mutable_regions()->RemoveLast();
+  file.mutable_regions(0)->clear_rtt_ms();
+  Request old = Apply(file);
+  EXPECT_THAT(Run(old).ToString(), HasSubstr("remove the cap heat"));
+  old.set_if_version(good.version());
+  Must(old);
+  Must(MakeRollback(Reader(), state, "", Version{good.version()}, /*exact=*/false));
+  EXPECT_THAT(Diff(policy(), good.policy()), IsEmpty());
+}
+
+TEST_F(Commands, ThePlannerDoesNotEndACapThatWasJustExtended) {
+  Must("set_cap { name: 'heat' lanes: 3 } cap_seconds: 5");
+  unix_seconds += 5;
+  Request end;
+  *end.mutable_elapse() = DuePowerCaps(Clock(), policy());
+  Must("set_cap { name: 'heat' lanes: 3 } cap_seconds: 5");
+  ASSERT_TRUE(Submit(end, kPlannerAuthor).ok());
+  EXPECT_EQ(policy().power_caps_size(), 1);
+}
+
+TEST_F(Commands, ThePlannersEntriesPushNoOperatorsChangeOutOfTheHistory) {
+  for (int cap = 0; cap < kHistoryLength + 10; ++cap) {
+    Must("set_cap { name: 'heat' lanes: 3 } cap_seconds: 5");
+    if (cap % 3 != 0) Pass(5);
+  }
+  const auto by_operator = [](const SnapshotPtr& entry) { return entry->state().change().author() == "ada"; };
+  EXPECT_EQ(std::count_if(entries.end() - HistoryLength(state.change()), entries.end(), by_operator),
+            kHistoryLength);
+  for (int change = 0; change < kHistoryLength; ++change) Must("pin {}");
+  EXPECT_THAT(state.change().planner_entries(), IsEmpty());
+}
+
+TEST_F(Commands, ACutInLanesIsNoRaiseWhereNoHostsAreExpected) {
+  wire::Policy file = policy();
+  file.clear_cells();
+  file.mutable_regions(1)->set_budget(1);
+  file.mutable_regions(1)->set_budget_lanes(10);
+  Must(Apply(file, /*exact=*/true));
+  file.mutable_regions(1)->set_budget_lanes(5);
+  Must(Apply(file));
+  file.mutable_regions(1)->set_budget_lanes(6);
+  EXPECT_THAT(Run(Apply(file)).ToString(), HasSubstr("from 5 to 6"));
+}
+
+TEST_F(Commands, AFileWhoseCapHasBegunCanStillBeStaged) {
+  Must("set_cap { name: 'heat' lanes: 3 start: 2000 }");
+  Pass(1000);
+  Must(Staging([](wire::Policy& file) {
+    Widen(file);
+    file.mutable_power_caps(0)->set_start(2000);
+  }));
 }
 
 class RandomCommands : public Commands, public testing::WithParamInterface<int> {

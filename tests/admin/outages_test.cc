@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "policy/sample_policy.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/policy/snapshot.h"
 #include "tariff/policy/succession.h"
@@ -75,6 +76,26 @@ TEST_F(Outages, SomeRunningHostMustHaveTheBaseline) {
   EXPECT_THAT(Forecast(), HasSubstr("default will be refused: no running host has"));
   status_.add_inventories()->add_scorers("other");
   EXPECT_EQ(Forecast(), "");
+}
+
+TEST(OldFiles, CannotRemoveARegionOrAClassThatIsInUse) {
+  const wire::Policy before = SamplePolicy();
+  wire::Policy without_east = before;
+  without_east.mutable_regions()->RemoveLast();
+  wire::Policy without_new = before;
+  without_new.mutable_classes()->RemoveLast();
+  wire::FleetStatus status;
+  wire::FleetStatus::Host& host = *status.add_hosts();
+  host.set_name("east/new/0");
+  for (const wire::Policy& after : {without_east, without_new}) {
+    host.set_state("serving");
+    EXPECT_FALSE(CheckRemovesNothingInUse(before, after, status).ok());
+    host.set_state("drained");
+    EXPECT_TRUE(CheckRemovesNothingInUse(before, after, status).ok());
+  }
+  status.add_regions()->set_name("east");
+  status.mutable_regions(0)->mutable_traffic()->set_answers(20);
+  EXPECT_FALSE(CheckRemovesNothingInUse(before, without_east, status).ok());
 }
 
 }  // namespace

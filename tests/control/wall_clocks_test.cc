@@ -1,4 +1,5 @@
 // Timed caps, where a machine's time of day is wrong.
+#include <functional>
 #include <map>
 #include <memory>
 #include <random>
@@ -77,6 +78,28 @@ TEST_F(WallClocks, APlannerWhoseClockIsAheadEndsNoCap) {
   ASSERT_EQ(StoredCaps().size(), 1);
   clocks_->errors[store().newest()->plan().planner()] = 2 * kHour;
   EXPECT_EQ(StoredCaps().size(), 1);
+}
+
+TEST_F(WallClocks, AQueueOfChangesDoesNotHoldACapBack) {
+  const int64_t start = TrueTime() + 6;
+  ASSERT_TRUE(SetCap(kNoon, start, 0).has_changed());
+  wire::AdminRequest request;
+  request.mutable_change()->mutable_pin();
+  std::function<void()> ask = [&] {
+    request.mutable_change()->set_id(request.change().id() + 1);
+    run_.Ask(request, [&](Time, const wire::AdminResponse&) { ask(); });
+  };
+  for (int job = 0; job < 40; ++job) ask();
+  while (TrueTime() < start) RunFor(100ms);
+  EXPECT_EQ(store().newest()->policy().power_caps(0).start(), 0);
+}
+
+TEST_F(WallClocks, APlannerThatHasNeverHeardARouterStillBeginsACap) {
+  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 8, 0).has_changed());
+  CutRoutersFromCoordinators();
+  Restart(coordinators_);
+  RunFor(5s);
+  EXPECT_EQ(StoredCaps().at(0).start(), 0);
 }
 
 class OneWrongClock : public WallClocks, public testing::WithParamInterface<int> {};

@@ -288,6 +288,20 @@ TEST(Upkeep, BoundsTheHistory) {
   EXPECT_EQ(client.History(999, 999).size(), kHistoryLength);
 }
 
+TEST(Upkeep, KeepsThePlannersEntriesBesides) {
+  Members members(1);
+  members.Create();
+  Client client(members.access());
+  for (uint64_t number = 1; number <= kHistoryLength + 10; ++number) {
+    wire::State state = MakeVersion(number, "change", true, number - 1)->state();
+    state.mutable_change()->add_planner_entries(5);
+    ASSERT_TRUE(
+        Eventually([&] { return !absl::IsUnavailable(client.Swap(number - 1, *Snapshot::Make(state))); }));
+  }
+  EXPECT_TRUE(Eventually([&] { return client.History(5, 99).empty(); }));
+  EXPECT_EQ(client.History(10, 99).size(), 5);
+}
+
 class FullDisk : public testing::Test {
  protected:
   void SetUp() override {

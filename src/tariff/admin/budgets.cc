@@ -106,9 +106,11 @@ std::optional<std::string> FindRaise(const Policy& old, const Policy& policy) {
     const Budget* was = Find(before, budget.name);
     if (was == nullptr) continue;
     if (budget.share > was->share) return raise(budget.path, was->share, budget.share);
+    // Hosts beyond those that are expected may spend up to the stated lanes, unless a share holds them back.
+    const double had = was->divided && was->lanes > 0 ? was->lanes : was->stated_lanes.value_or(0);
     if (budget.stated_lanes && (was->divided || was->stated_lanes) &&
-        budget.stated_lanes != was->stated_lanes && *budget.stated_lanes > was->lanes * kRounding)
-      return raise(budget.path + "_lanes", was->lanes, *budget.stated_lanes);
+        budget.stated_lanes != was->stated_lanes && *budget.stated_lanes > had * kRounding)
+      return raise(budget.path + "_lanes", had, *budget.stated_lanes);
     // The stated lanes may have lain above the share, which now comes to more.
     if (budget.stated_lanes && was->divided && budget.lanes > was->lanes * kRounding)
       return raise("the lanes of " + budget.path, was->lanes, budget.lanes);

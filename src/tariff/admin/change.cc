@@ -1,6 +1,7 @@
 #include "tariff/admin/change.h"
 
 #include <algorithm>
+#include <set>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
@@ -14,6 +15,7 @@
 #include "tariff/admin/stage_change.h"
 #include "tariff/policy/census_rows.h"
 #include "tariff/policy/floors.h"
+#include "tariff/policy/history_length.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/products.h"
 #include "tariff/policy/settings.h"
@@ -62,15 +64,11 @@ absl::Status SetFloor(const Policy::PriceFloor& floor, Policy& policy) {
   return absl::OkStatus();
 }
 
-void Elapse(const Request::Elapse& due, Policy& policy) {
-  const auto among = [](const Names& names, const std::string& name) {
-    return std::ranges::count(names, name) > 0;
-  };
-  for (Policy::PowerCap& cap : *policy.mutable_power_caps()) {
-    if (among(due.begun_caps(), cap.name())) cap.clear_start();
-  }
-  EraseIf(*policy.mutable_power_caps(), [&](const auto& cap) { return among(due.ended_caps(), cap.name()); });
-  EraseIf(*policy.mutable_drained(), [&](const auto& name) { return among(due.ended_drains(), name); });
+// It goes by the caps as they are now, since an operator may have moved one after the planner looked.
+void Elapse(const Request& request, Policy& policy) {
+  AdvancePowerCaps(request.time(), policy);
+  EraseIf(*policy.mutable_drained(),
+          [&](const auto& name) { return std::ranges::count(request.elapse().ended_drains(), name) > 0; });
 }
 
 absl::Status Apply(const Request& request, const Policy& old, Policy& policy, Names& kept) {
@@ -111,7 +109,7 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
     case Request::kRemoveCap:
       return EditPowerCaps(request, policy);
     case Request::kElapse:
-      Elapse(request.elapse(), policy);
+      Elapse(request, policy);
       return absl::OkStatus();
     case Request::kRetire:
       return absl::OkStatus();
@@ -182,6 +180,9 @@ absl::Status CheckBudgets(const Request& request, const wire::State& current) {
   std::optional<std::string> raise = FindRaise(current.policy(), request.apply().policy());
   if (const auto cap = ChangedPowerCap(request.time(), current.policy(), request.apply().policy()))
     raise = "change the cap " + *cap;
+  for (const Policy::PowerCap& cap : current.policy().power_caps()) {
+    if (!HasPlace(request.apply().policy(), cap)) raise = "remove the cap " + cap.name() + " with its region";
+  }
   if (!raise) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat(
       "this would ", *raise, ", which may undo a cut made on purpose; to go ahead, add --if-version ",
@@ -208,12 +209,20 @@ absl::Status ListFreedFloors(const Request& request, const wire::State& current,
   return absl::OkStatus();
 }
 
+void CountEntry(bool by_planner, google::protobuf::RepeatedField<uint32_t>& planner_entries) {
+  if (!by_planner || planner_entries.empty()) planner_entries.Add(0);
+  if (by_planner) ++*planner_entries.rbegin();
+  const auto kept = planner_entries.end() - std::min(planner_entries.size(), kHistoryLength);
+  planner_entries.erase(planner_entries.begin(), std::find_if(kept, planner_entries.end(), std::identity()));
+}
+
 // Makes `change` the entry of `version`, but for its summary and its products.
 void Enter(const Request& request, const std::string& author, uint64_t version, wire::Change& change) {
   change.set_decided_version(request.has_elapse() ? DecidedVersion(change) : 0);
   change.set_kind(request.has_elapse()   ? wire::Change::ELAPSE
                   : request.has_retire() ? wire::Change::RETIRE
                                          : wire::Change::EDIT);
+  CountEntry(author == kPlannerAuthor, *change.mutable_planner_entries());
   change.set_previous_version(change.version());
   change.set_version(version);
   change.set_author(author);
@@ -296,12 +305,17 @@ bool SetsModel(const wire::ChangeRequest& request, const wire::ChangeResult& res
   });
 }
 
-void ClearOverrides(Policy& policy) {
-  policy.clear_drained();
-  policy.clear_price_floors();
-  policy.clear_power_caps();
+void ClearOverrides(const Policy& today, Policy& policy) {
+  const std::vector<std::string> placed =
+      PossiblePlaces(today, {policy.drained().begin(), policy.drained().end()});
+  const std::set<std::string> drains(placed.begin(), placed.end());
+  EraseIf(*policy.mutable_drained(), [&](const auto& name) { return drains.contains(name); });
+  EraseIf(*policy.mutable_price_floors(), [&](const auto& floor) { return Covers(today, floor); });
+  EraseIf(*policy.mutable_power_caps(), [&](const auto& cap) {
+    return HasPlace(today, cap) || Named(today.power_caps(), cap.name()) != nullptr;
+  });
   for (Policy::Product& table : Tables(policy)) {
-    ClearOverrides(table);
+    if (TableOf(today, table.name())) ClearOverrides(table);
     SetTable(std::move(table), policy);
   }
 }

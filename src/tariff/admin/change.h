@@ -43,7 +43,8 @@ bool SetsModel(const wire::ChangeRequest& request, const wire::ChangeResult& res
 // Whether no operator's request made this version, not even one that made no difference.
 bool IsPlan(const wire::State& state);
 
-// Removes the drains, the floors, the caps and the pin.
-void ClearOverrides(wire::Policy& policy);
+// Removes the drains, floors, caps and pins of the places and products that `today` has. Any other returns
+// with its own, since today's policy says nothing of it.
+void ClearOverrides(const wire::Policy& today, wire::Policy& policy);
 
 }  // namespace tariff

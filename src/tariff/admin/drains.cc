@@ -68,7 +68,9 @@ absl::Status ApplyDrains(const wire::ChangeRequest& request, const Policy& old, 
                          google::protobuf::RepeatedPtrField<std::string>& kept) {
   if (request.rollback() && request.apply().exact()) return absl::OkStatus();
   const std::vector<std::string> stated(policy.drained().begin(), policy.drained().end());
-  if (absl::Status known = CheckPlaces(old, stated, KnownPlaces(policy, stated)); !known.ok()) return known;
+  if (absl::Status known = CheckPlaces(old, stated, KnownPlaces(policy, stated));
+      !known.ok() && !request.rollback())
+    return known;
   const auto keep = [&](const std::vector<std::string>& names, const NameSet& drained) {
     for (const std::string& name : Drain(PossiblePlaces(policy, names), drained, policy)) {
       if (kept.size() < kMaxKept) kept.Add("the drain of " + name);

@@ -8,6 +8,7 @@
 #include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
+#include "absl/strings/str_split.h"
 #include "tariff/admin/text.h"
 #include "tariff/policy/cells.h"
 #include "tariff/policy/census_rows.h"
@@ -20,13 +21,13 @@ namespace {
 
 using Status = wire::FleetStatus;
 
-std::string RegionOf(const std::string& host) { return host.substr(0, host.find('/')); }
-
 bool HasOpenHost(const wire::Policy& policy, const std::vector<std::string>& hosts) {
   const absl::flat_hash_set<std::string> drained = DrainedNames(policy);
   return std::ranges::any_of(hosts, [&](const std::string& host) {
-    return Named(policy.regions(), RegionOf(host)) != nullptr && !drained.contains(RegionOf(host)) &&
-           !drained.contains(host);
+    const std::pair<std::string, std::string> place = absl::StrSplit(host, '/');
+    const auto& [region, hardware] = place;
+    return Named(policy.regions(), region) != nullptr && Named(policy.classes(), hardware) != nullptr &&
+           !drained.contains(region) && !drained.contains(host);
   });
 }
 

@@ -7,6 +7,7 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
+#include "absl/strings/str_split.h"
 #include "tariff/admin/stage_change.h"
 #include "tariff/admin/text.h"
 #include "tariff/economy/inventory.h"
@@ -73,6 +74,26 @@ bool NoHostHolds(const wire::FleetStatus& status, const Catalog& catalog, int de
     const auto inventory = Inventory::Parse(std::vector(listed.scorers().begin(), listed.scorers().end()));
     return !inventory.ok() || Has(catalog.DepthsWith(inventory->Of(catalog)), depth);
   });
+}
+
+absl::Status CheckRemovesNothingInUse(const Policy& before, const Policy& after,
+                                      const wire::FleetStatus& status) {
+  const auto removes = [](const auto& old, const auto& next, const std::string& name) {
+    return Named(old, name) != nullptr && Named(next, name) == nullptr;
+  };
+  for (const wire::FleetStatus::Region& region : status.regions()) {
+    if (removes(before.regions(), after.regions(), region.name()) && region.traffic().answers() > 0)
+      return Outage("this removes the region " + region.name() + ", whose callers will be refused.");
+  }
+  for (const wire::FleetStatus::Host& host : status.hosts()) {
+    const std::pair<std::string, std::string> place = absl::StrSplit(host.name(), '/');
+    const bool works = host.state() == "serving" || host.state() == "resting";
+    if (works && (removes(before.regions(), after.regions(), place.first) ||
+                  removes(before.classes(), after.classes(), place.second)))
+      return Outage("this removes the region or the class of " + host.name() +
+                    ", which has not been drained.");
+  }
+  return absl::OkStatus();
 }
 
 absl::Status CheckNoOutage(const Policy& before, const Policy& after, const wire::FleetStatus& status,

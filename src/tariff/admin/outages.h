@@ -20,4 +20,9 @@ using ShortfallsOf = absl::FunctionRef<std::vector<Shortfall>(const wire::Policy
 absl::Status CheckNoOutage(const wire::Policy& before, const wire::Policy& after,
                            const wire::FleetStatus& status, ShortfallsOf shortfalls);
 
+// Fails likewise if `after` lacks a region or a class that is in use, as an old file may. Its gateways would
+// refuse their callers, and its hosts would stop.
+absl::Status CheckRemovesNothingInUse(const wire::Policy& before, const wire::Policy& after,
+                                      const wire::FleetStatus& status);
+
 }  // namespace tariff

@@ -70,10 +70,13 @@ absl::Status EditPowerCaps(const wire::ChangeRequest& request, Policy& policy) {
   return absl::OkStatus();
 }
 
+bool HasPlace(const Policy& policy, const Policy::PowerCap& cap) {
+  return cap.region().empty() || Named(policy.regions(), cap.region()) != nullptr;
+}
+
 void KeepPowerCaps(const Policy& old, Policy& policy, google::protobuf::RepeatedPtrField<std::string>& kept) {
   for (const Policy::PowerCap& cap : old.power_caps()) {
-    const bool placed = cap.region().empty() || Named(policy.regions(), cap.region()) != nullptr;
-    if (!placed || Named(policy.power_caps(), cap.name()) != nullptr) continue;
+    if (!HasPlace(policy, cap) || Named(policy.power_caps(), cap.name()) != nullptr) continue;
     *policy.add_power_caps() = cap;
     kept.Add("the cap " + cap.name());
   }

@@ -11,6 +11,8 @@ namespace tariff {
 
 // For `set_cap` and `remove_cap`.
 absl::Status EditPowerCaps(const wire::ChangeRequest& request, wire::Policy& policy);
+// Whether it caps the fleet, or a region that `policy` has.
+bool HasPlace(const wire::Policy& policy, const wire::Policy::PowerCap& cap);
 // Adds those of `old` that `policy` does not name, if it still has their regions. One whose share would come
 // to more lanes than it did is held to those.
 void KeepPowerCaps(const wire::Policy& old, wire::Policy& policy,

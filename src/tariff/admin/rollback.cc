@@ -168,9 +168,9 @@ absl::StatusOr<Request> ToTable(const std::string& product, const Entry& target,
     return absl::NotFoundError(absl::StrCat("version ", target.change().version(), " had no product ",
                                             product, "; `tariff product remove` removes one"));
   }
-  if (!exact) ClearOverrides(*table);
   Request request;
   if (TableOf(current, product)) {
+    if (!exact) ClearOverrides(*table);
     *request.mutable_apply_product()->mutable_table() = *std::move(table);
     request.mutable_apply_product()->set_exact(exact);
   } else {
@@ -194,7 +194,7 @@ absl::StatusOr<Request> MakeRollback(const HistoryReader& read, const wire::Stat
   absl::StatusOr<Entry> target = FindPolicyAt(read, version);
   if (!target.ok()) return target.status();
   if (!product.empty()) return AsRollback(ToTable(product, *target, current.policy(), exact), *target);
-  if (!exact) ClearOverrides(*target->mutable_policy());
+  if (!exact) ClearOverrides(current.policy(), *target->mutable_policy());
   return AsRollback(ToPolicy(target->policy(), exact), *target);
 }
 

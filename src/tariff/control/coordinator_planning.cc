@@ -28,7 +28,7 @@ void MeshCoordinator::Govern(Time now) {
     next.set_challenge(next.version());
     return Write(now, version(), std::move(next));
   }
-  if (IsPlanner() && !desk_.changing()) MakeDueChange(now);
+  if (IsPlanner() && !desk_.HoldsPlannersChange()) MakeDueChange(now);
   if (!IsPlanner() || (ChangeUnderWay(now) && now - unopposed_at_ < kLongestYield)) return;
   std::optional<wire::State> next = now < warm_at_ ? std::nullopt : Replan(now, hearing);
   if (auto caps = leasing_.ProposeFloors(now, next.has_value())) {
@@ -43,15 +43,18 @@ void MeshCoordinator::Govern(Time now) {
 }
 
 void MeshCoordinator::MakeDueChange(Time now) {
-  // A change that no router can get yet gains nothing, and would fork the history if they hold a lost one.
-  if (first_report_at_ > now - kWarmUp && ShareHeard(now) < 1) return;
+  // A change would fork the history if routers hold a lost one. But a cap cannot wait for long: they may be
+  // getting their versions from a colleague that this planner does not hear.
+  const bool unheard = first_report_at_ > now - kWarmUp && ShareHeard(now) < 1;
   std::optional<wire::ChangeRequest> move = now < warm_at_ ? std::nullopt : FindElapsed(now);
+  if (unheard && (!move || move->elapse().begun_caps().empty() || now < warm_at_ + kWarmUp)) return;
   if (!move) move = stages_.Decide(now);
   if (!move) return;
+  const wire::FleetTime time = move->has_time() ? move->time() : TimeOfDay(now);
   move->set_unix_ms(snapshot()->state().change().unix_ms());
   wire::AdminRequest request;
   *request.mutable_change() = *std::move(move);
-  desk_.OnRequest(now, LinkId{}, {Credential::Kind::kOperator, kPlannerAuthor}, request, TimeOfDay(now));
+  desk_.OnRequest(now, LinkId{}, {Credential::Kind::kOperator, kPlannerAuthor}, request, time);
 }
 
 // All that is due makes one change, so that no cap waits for another.
@@ -70,8 +73,7 @@ std::optional<wire::ChangeRequest> MeshCoordinator::FindElapsed(Time now) {
                      : !due.ended_caps().empty() ? due.ended_caps(0) + " has ended"
                                                  : due.ended_drains(0) + " has gone");
   if (count > 1) absl::StrAppend(request.mutable_reason(), ", and ", count - 1, " more");
-  // An operator may be moving one just now.
-  BaseOn(snapshot()->state(), request);
+  *request.mutable_time() = time;
   return request;
 }
 

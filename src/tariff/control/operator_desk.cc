@@ -50,14 +50,17 @@ void OperatorDesk::OnRequest(Time now, LinkId caller, const Credential& author,
                              const wire::AdminRequest& request, const wire::FleetTime& time) {
   const uint64_t tag = request.tag();
   const auto fail = [&](const absl::Status& why) { Respond(caller, tag, FailedResponse(why)); };
-  if (request.has_change() ? changes_.size() >= kMaxChanges : queries_ >= kMaxQueries) {
+  const bool by_planner = author.name == kPlannerAuthor;
+  if (request.has_change() ? changes_.size() >= kMaxChanges && !by_planner : queries_ >= kMaxQueries) {
     return fail(absl::UnavailableError("the coordinator has too many operators' requests open"));
   }
   if (request.has_change()) {
     wire::ChangeRequest timed = request.change();
     *timed.mutable_time() = time;
     if (time.passed_ms() != 0) timed.set_unix_ms(time.passed_ms());
-    changes_.push_back({caller, tag, author, std::move(timed), now + kPatience});
+    // A cap's start, or the rollback of a harmful change, waits only for the write under way.
+    const auto place = by_planner && !changes_.empty() ? changes_.begin() + 1 : changes_.end();
+    changes_.insert(place, {caller, tag, author, std::move(timed), now + kPatience});
     if (changes_.size() == 1) Begin(now);
     return;
   }
@@ -75,6 +78,11 @@ void OperatorDesk::OnRequest(Time now, LinkId caller, const Credential& author,
     return Models(ProductName(request.models().product()),
                   [done](Time /*at*/, Answer answer) { done(std::move(answer)); });
   request.has_read() ? Read(now, request.read().with_arriving(), done) : History(request.history(), done);
+}
+
+bool OperatorDesk::HoldsPlannersChange() const {
+  return std::ranges::any_of(changes_,
+                             [](const Change& change) { return change.author.name == kPlannerAuthor; });
 }
 
 void OperatorDesk::OnCallerGone(LinkId caller) {

@@ -37,6 +37,7 @@ class OperatorDesk {
   void OnVersion(Time now);
   void Respond(LinkId caller, uint64_t tag, wire::AdminResponse response);
   bool changing() const { return !changes_.empty(); }
+  bool HoldsPlannersChange() const;
   ChangeTurns& turns() { return turns_; }
 
  private:

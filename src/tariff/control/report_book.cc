@@ -54,7 +54,9 @@ void ReportBook::Prune(Time now, const Snapshot& snapshot) {
   matchers_.Prune(now, snapshot);
   products_.Prune(now);
   for (const wire::Policy::Region& region : snapshot.policy().regions()) DropRetiredGateways(now, region);
-  std::erase_if(gateways_, [&](const auto& item) { return now - item.second.at > kForgetAfter; });
+  std::erase_if(gateways_, [&](const auto& item) {
+    return now - item.second.at >= (item.second.report.leaving() ? kReportLife : kForgetAfter);
+  });
 }
 
 double ReportBook::ShareHeard(Time now, const Snapshot& snapshot) const {

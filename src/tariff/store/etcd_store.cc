@@ -234,20 +234,20 @@ class EtcdStore final : public MeteredStore {
       if (!outcome.ok()) return;
       Learn(next);
       if (!pool_.guarded() && Version{next->state().change().version()} == next->version())
-        TrimHistory(next->version());
+        TrimHistory(next->version(), HistoryLength(next->state().change()));
     };
     pool_.Ask(kTxn, WriteVersion(expected, *next, token), on_outcome, MemberPool::kAwaited, CheckOutcome);
   }
 
   // Guards do this where there are any. After a failure, the next change tries again.
-  void TrimHistory(Version newest) {
+  void TrimHistory(Version newest, int length) {
     pool_.Ask(
-        kRange, ListHistory(newest, kHistoryLength + 1),
-        [this](const auto& listed) {
-          if (!listed.ok() || listed->kvs_size() <= kHistoryLength) return;
+        kRange, ListHistory(newest, length + 1),
+        [this, length](const auto& listed) {
+          if (!listed.ok() || listed->kvs_size() <= length) return;
           etcd::TxnRequest trim;
           *trim.add_success()->mutable_delete_range() =
-              ForgetHistory(Version{NumberIn(listed->kvs(kHistoryLength).key(), kHistoryPrefix).value_or(0)});
+              ForgetHistory(Version{NumberIn(listed->kvs(length).key(), kHistoryPrefix).value_or(0)});
           pool_.Ask(
               kTxn, trim, [](const auto& /*response*/) {}, MemberPool::kPeriodic);
         },

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "tariff/mesh/store.h"
+#include "tariff/policy/history_length.h"
 #include "tariff/store/etcd_api.h"
 
 // What the store keeps in etcd. Numbers are written with 20 digits, so that they sort.
@@ -29,7 +30,6 @@ std::string ModelKey(const ModelName& name);
 // Nothing for another key.
 std::optional<ModelName> ModelAt(std::string_view key);
 
-inline constexpr int kHistoryLength = 256;
 inline constexpr size_t kMaxStateBytes = size_t{1} << 20;
 
 // The read as a write that changes nothing, so that it takes its place in the log. etcd's own linearizable

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "tariff/disk/files.h"
+#include "tariff/policy/history_length.h"
 #include "tariff/store/guard/etcd_command.h"
 #include "tariff/store/guard/holdings.h"
 #include "tariff/store/schema.h"
@@ -70,12 +71,15 @@ absl::Status Upkeep::Lead(const etcd::StatusResponse& member) {
 
 // The history may take half of the quota, which leaves room for the versions between two compactions.
 absl::Status Upkeep::TrimHistory(bool crowded) {
+  const absl::StatusOr<etcd::RangeResponse> read = rpc_.Await(url_, kRange, ReadState());
+  if (!read.ok()) return read.status();
+  const SnapshotPtr newest = StateIn(*read).value_or(nullptr);
+  const int length = newest ? HistoryLength(newest->state().change()) : kHistoryLength;
   const absl::StatusOr<etcd::RangeResponse> listed =
-      rpc_.Await(url_, kRange, ListHistory(Version{UINT64_MAX}, kHistoryLength + 1));
+      rpc_.Await(url_, kRange, ListHistory(newest ? newest->version() : Version{UINT64_MAX}, length + 1));
   if (!listed.ok()) return listed.status();
   std::optional<uint64_t> excess;
-  if (listed->kvs_size() > kHistoryLength)
-    excess = NumberIn(listed->kvs(kHistoryLength).key(), kHistoryPrefix);
+  if (listed->kvs_size() > length) excess = NumberIn(listed->kvs(length).key(), kHistoryPrefix);
   if (crowded) {
     const Keyspace keys = ReadKeyspace(ReadFile(database_).value_or(""));
     if (TakeStock(keys).harm() == Holdings::NONE)

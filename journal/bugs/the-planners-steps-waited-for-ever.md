@@ -1,0 +1,14 @@
+# The planner's own steps could wait for ever
+
+**Found by** an independent, model-run check of the operator's tools.
+
+**How it showed.** While a team's job applied its file 24 times at once over a far store, no cap ended and no harmful staged change was rolled back. And a planner that had restarted where it heard no router never began a timed cap,
+though routers got operators' changes from its colleague.
+
+**Cause.** The planner made a change only while no operator's was queued. It also waited without limit for a first report, so as not to fork the history.
+
+**Fix.** The planner's change goes next in the queue. It is judged by the caps as they are when it is stored, so it cannot lose a conflict. A cap's start waits for routers for only 3 s.
+
+**Cost.** If the store has lost a change that only unheard routers hold, a cap that begins then makes a second history, between which an operator must choose.
+
+**Tests.** `WallClocks.AQueueOfChanges*`, `WallClocks.APlannerThatHasNeverHeard*`, `Commands.ThePlannerDoesNotEnd*`.

@@ -21,6 +21,9 @@ A retry keeps the first attempt's meaning. It does not read the file again, or p
 **What it costs.** A far operator reads, and needs about six more round trips to send. A nearby loop of commands would win every time. So a request that loses twice is given a turn of 1 s, which doubles
 up to 4 s, and coordinators make other changes wait meanwhile. `RivalOperators.*` simulates ten changes a second against an operator who needs a second. If a command dies in its turn, others lose that long.
 
-**A wrong guess.** We expected the stored receipt of a rejection to become needless. But two coordinators can judge one request differently on the same policy, since they hear different matchers. It stays.
+**Two wrong guesses.** At first a command gave up after its `--timeout`, and turns went to whoever came first. With the store 140 ms away and a team's job applying its file 24 times at once, an operator's
+`stage start` then failed. Now an operator goes ahead of a team, anything else goes ahead of an apply, and a command gives up only after 256 conflicts.
+
+We also expected the stored receipt of a rejection to become needless. But two coordinators can judge one request differently on the same policy, since they hear different matchers. It stays.
 
 Requests that name no version are still unconditional. Only the planner's own steps, which carry their own conditions, and the lab send those.

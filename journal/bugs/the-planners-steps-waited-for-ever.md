@@ -7,8 +7,8 @@ though routers got operators' changes from its colleague.
 
 **Cause.** The planner made a change only while no operator's was queued. It also waited without limit for a first report, so as not to fork the history.
 
-**Fix.** The planner's change goes next in the queue. It is judged by the caps as they are when it is stored, so it cannot lose a conflict. A cap's start waits for routers for only 3 s.
+**Fix.** The planner's change goes next in the queue. It is judged by the caps as they are when it is stored, so it cannot lose a conflict. The colleague of a deaf planner [holds the cap without a version](../caps-without-a-store.md).
 
-**Cost.** If the store has lost a change that only unheard routers hold, a cap that begins then makes a second history, between which an operator must choose.
+**A wrong guess.** We first let the deaf planner begin the cap. It could then grant no lease, and every request was refused.
 
-**Tests.** `WallClocks.AQueueOfChanges*`, `WallClocks.APlannerThatHasNeverHeard*`, `Commands.ThePlannerDoesNotEnd*`.
+**Tests.** `WallClocks.AQueueOfChanges*`, `OverdueCap.*`, `Commands.ThePlannerDoesNotEnd*`.

@@ -1,10 +1,11 @@
 // What every command that changes the policy does: read, check, send, and read again after a conflict.
 #include <CLI/CLI.hpp>
-#include <chrono>
 #include <iostream>
 #include <map>
 #include <memory>
+#include <optional>
 #include <random>
+#include <utility>
 
 #include "absl/strings/str_cat.h"
 #include "cli/commands.h"
@@ -151,18 +152,20 @@ class Submission {
   }
 
   absl::Status Run() {
-    const auto deadline = std::chrono::steady_clock::now() + fleet_.call().timeout;
     absl::Status outcome = Attempt();
-    while (absl::IsAborted(outcome) && std::chrono::steady_clock::now() < deadline) {
+    while (absl::IsAborted(outcome) && conflicts_ < kMostConflicts) {
       ++conflicts_;
       outcome = Attempt();
     }
     if (!absl::IsAborted(outcome)) return outcome;
-    return absl::FailedPreconditionError(
-        absl::StrCat(outcome.message(), ", and --timeout has passed. Nothing was changed; run it again"));
+    return absl::FailedPreconditionError(absl::StrCat(
+        outcome.message(), ", as in ", conflicts_, " earlier attempts. Nothing was changed; run it again"));
   }
 
  private:
+  // Each conflict means that another command has finished, so this many can run at once.
+  static constexpr uint32_t kMostConflicts = 256;
+
   // A later attempt means what the first did. It takes up no other file, model or rollout, and undoes no
   // other change.
   absl::StatusOr<wire::ChangeRequest> Intent(const wire::State& current) {

@@ -1,3 +1,5 @@
+#include "tariff/control/change_turns.h"
+
 #include "control/small_fleet.h"
 #include "tariff/admin/receipts.h"
 #include "tariff/admin/response.h"
@@ -37,6 +39,25 @@ TEST_F(RivalOperators, AStreamOfChangesDoesNotKeepAFarOperatorsCapOut) {
   stored = 0;
   stream_for(1s);
   EXPECT_GT(stored, 0);
+}
+
+TEST(ChangeTurns, AnOperatorsCapGoesAheadOfAnyJob) {
+  const Time now;
+  wire::ChangeRequest apply;
+  apply.set_id(UINT64_MAX);
+  apply.mutable_apply();
+  wire::ChangeRequest cap;
+  cap.set_id(1);
+  cap.mutable_set_cap();
+  const uint64_t job = ChangeTurns::Ticket(apply, /*by_operator=*/true);
+  const uint64_t emergency = ChangeTurns::Ticket(cap, /*by_operator=*/true);
+  ChangeTurns turns;
+  turns.OnConflict(now, job, 9);
+  EXPECT_FALSE(turns.MustWait(now, emergency));
+  turns.OnConflict(now, emergency, 1);
+  EXPECT_TRUE(turns.MustWait(now, job));
+  turns.End(cap.id());
+  EXPECT_FALSE(turns.MustWait(now, job));
 }
 
 }  // namespace

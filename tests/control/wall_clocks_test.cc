@@ -94,12 +94,31 @@ TEST_F(WallClocks, AQueueOfChangesDoesNotHoldACapBack) {
   EXPECT_EQ(store().newest()->policy().power_caps(0).start(), 0);
 }
 
-TEST_F(WallClocks, APlannerThatHasNeverHeardARouterStillBeginsACap) {
-  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 8, 0).has_changed());
-  CutRoutersFromCoordinators();
-  Restart(coordinators_);
+// The parameter is the fleet's budget, which is divided or not.
+class OverdueCap : public WallClocks, public testing::WithParamInterface<double> {
+ protected:
+  double LanesSpentIn(Duration time) {
+    const double before = Metric(Kind::kHost, "tariff_host_spend_seconds_total");
+    RunFor(time);
+    return (Metric(Kind::kHost, "tariff_host_spend_seconds_total") - before) / Seconds(time);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, OverdueCap, testing::Values(1.0, 0.8));
+
+TEST_P(OverdueCap, BindsFromItsStartToItsEndThoughTheStoreIsDown) {
+  SetBudget(GetParam());
+  const int64_t start = TrueTime() + 8;
+  ASSERT_TRUE(SetCap(kNoon, start, start + 8).has_changed());
+  RunFor(2s);
+  for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
+  EXPECT_GT(LanesSpentIn(2s), 3.6);
+  while (TrueTime() < start) RunFor(100ms);
+  const double refusals = Metric(Kind::kGateway, "tariff_gateway_refusals_total");
+  for (int span = 0; span < 3; ++span)
+    EXPECT_THAT(LanesSpentIn(2s), testing::AllOf(testing::Gt(2.5), testing::Le(1.05 * 3)));
+  EXPECT_EQ(Metric(Kind::kGateway, "tariff_gateway_refusals_total"), refusals);
   RunFor(5s);
-  EXPECT_EQ(StoredCaps().at(0).start(), 0);
+  EXPECT_GT(LanesSpentIn(3s), 3.6);
 }
 
 class OneWrongClock : public WallClocks, public testing::WithParamInterface<int> {};

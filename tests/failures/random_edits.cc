@@ -166,7 +166,7 @@ class Editor {
     const std::string region = regions.rbegin()->name();
     regions.RemoveLast();
     for (Policy::Region& other : regions) other.mutable_rtt_ms()->erase(region);
-    ClearOverrides(policy_);
+    ClearOverrides(wire::Policy(policy_), policy_);
     return "remove " + region;
   }
 

@@ -13,27 +13,40 @@ namespace tariff {
 // wait. Safety does not rest on this.
 class ChangeTurns {
  public:
-  // The request has lost, and its command will read again.
-  void OnConflict(Time now, const wire::ChangeRequest& request) {
-    if (request.conflicts() == 0 || own_.IdAt(now) != 0) return;
-    own_ = {request.id(), now + kShortest * (1 << std::min(request.conflicts() - 1, kDoublings))};
+  // Stands for a command, and is never 0. Its top bits are its rank: an operator comes before a team, and
+  // anything else before an apply, which is what jobs send.
+  static uint64_t Ticket(const wire::ChangeRequest& request, bool by_operator) {
+    const bool routine = (request.has_apply() || request.has_apply_product()) && !request.rollback();
+    const uint64_t rank = (by_operator ? 4 : 2) - (routine ? 1 : 0);
+    return rank << kIdBits | (request.id() & kIdMask);
   }
-  // The id that a colleague has given a turn, or 0.
-  void OnColleague(Time now, uint64_t id) {
-    if (id != 0 && id >= colleagues_.IdAt(now)) colleagues_ = {id, now + kHeardFor};
+
+  // The command has lost, after so many earlier conflicts, and will read again.
+  void OnConflict(Time now, uint64_t ticket, uint32_t conflicts) {
+    if (conflicts > 0 && Rank(ticket) > Rank(own_.At(now)))
+      own_ = {ticket, now + kShortest * (1 << std::min(conflicts - 1, kDoublings))};
+  }
+  // The ticket that a colleague has given a turn, or 0.
+  void OnColleague(Time now, uint64_t ticket) {
+    if (ticket != 0 && ticket >= colleagues_.At(now)) colleagues_ = {ticket, now + kHeardFor};
   }
   // The change with this id is stored or rejected.
   void End(uint64_t id) {
     for (Turn* turn : {&own_, &colleagues_}) {
-      if (turn->id == id) *turn = {};
+      if ((turn->ticket & kIdMask) == (id & kIdMask)) *turn = {};
     }
   }
 
-  // These are ids, or 0. Of two coordinators' turns, that of the higher id comes first.
-  uint64_t Given(Time now) const { return own_.IdAt(now); }
-  uint64_t Next(Time now) const { return std::max(own_.IdAt(now), colleagues_.IdAt(now)); }
+  uint64_t Given(Time now) const { return own_.At(now); }
+  // Of two coordinators' turns, that of the higher ticket comes first.
+  bool MustWait(Time now, uint64_t ticket) const {
+    const uint64_t next = std::max(own_.At(now), colleagues_.At(now));
+    return next != ticket && Rank(next) >= Rank(ticket);
+  }
 
  private:
+  static constexpr int kIdBits = 61;
+  static constexpr uint64_t kIdMask = (uint64_t{1} << kIdBits) - 1;
   // The longest, 4 s, covers a command's nine round trips from anywhere on earth.
   static constexpr Duration kShortest = FromMillis(1000);
   static constexpr uint32_t kDoublings = 2;
@@ -41,11 +54,13 @@ class ChangeTurns {
   static constexpr Duration kHeardFor = FromMillis(700);
 
   struct Turn {
-    uint64_t id = 0;
+    uint64_t ticket = 0;
     Time until = kLongAgo;
 
-    uint64_t IdAt(Time now) const { return now < until ? id : 0; }
+    uint64_t At(Time now) const { return now < until ? ticket : 0; }
   };
+
+  static uint64_t Rank(uint64_t ticket) { return ticket >> kIdBits; }
 
   Turn own_;
   Turn colleagues_;

@@ -4,6 +4,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/change.h"
 #include "tariff/control/mesh_coordinator.h"
+#include "tariff/control/overdue_caps.h"
 
 namespace tariff {
 namespace {
@@ -181,6 +182,8 @@ void MeshCoordinator::DoRound(Time now) {
   }
   quorum_.SetReadStore(store_.VouchesForKnown());
   quorum_.OnTick(now);
+  if (quorum_.released())
+    ceilings_ = CeilingsForOverdueCaps(now, TimeOfDay(now), *quorum_.released(), reports_);
   gateway_lists_.Tick(now, *this);
   registrar_.Tick(now, matchers_);
   learning_.Tick(now, reaches_store && !store_.Behind());

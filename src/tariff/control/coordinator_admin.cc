@@ -108,6 +108,7 @@ wire::FleetStatus MeshCoordinator::Status(Time now, const std::string& product) 
   colleagues_.Fill(now, quorum_.others(), view);
   ahead_.Fill(view);
   wire::FleetStatus status = MakeStatus(*snapshot(), view);
+  status.set_store_write_error(store_.write_error());
   status.set_hears_too_few(!quorum_.CanRelease(now));
   status.set_store_awaits(refill_.Awaited());
   if (status.store_awaits().empty()) status.set_store_awaits(lost_hosts_.Awaited());
@@ -121,7 +122,7 @@ wire::FleetStatus MeshCoordinator::Status(Time now, const std::string& product) 
 void MeshCoordinator::Collect(MetricSink& sink) const {
   CollectFleet(Status(ticked_at_), sink);
   sink.Gauge("tariff_planner_elected", "1 on the coordinator that plans.",
-             IsPlanner() && CanWrite(ticked_at_) ? 1 : 0);
+             IsPlanner() && CanWrite(ticked_at_) && store_.write_error().empty() ? 1 : 0);
   sink.Gauge("tariff_store_behind", "1 while the store lacks a version that coordinators hold.",
              refill_.Awaited().empty() && lost_hosts_.Awaited().empty() ? 0 : 1);
   sink.Counter("tariff_planner_solves_total", "Times that this coordinator solved for prices.",

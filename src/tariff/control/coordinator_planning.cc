@@ -43,11 +43,11 @@ void MeshCoordinator::Govern(Time now) {
 }
 
 void MeshCoordinator::MakeDueChange(Time now) {
-  // A change would fork the history if routers hold a lost one. But a cap cannot wait for long: they may be
-  // getting their versions from a colleague that this planner does not hear.
-  const bool unheard = first_report_at_ > now - kWarmUp && ShareHeard(now) < 1;
+  // A change that no router can get yet gains nothing, and would fork the history if they hold a lost one.
+  const bool has_routers =
+      std::ranges::any_of(snapshot()->state().gateway_counts(), &wire::GatewayCount::gateways);
+  if (has_routers && first_report_at_ > now - kWarmUp && ShareHeard(now) < 1) return;
   std::optional<wire::ChangeRequest> move = now < warm_at_ ? std::nullopt : FindElapsed(now);
-  if (unheard && (!move || move->elapse().begun_caps().empty() || now < warm_at_ + kWarmUp)) return;
   if (!move) move = stages_.Decide(now);
   if (!move) return;
   const wire::FleetTime time = move->has_time() ? move->time() : TimeOfDay(now);

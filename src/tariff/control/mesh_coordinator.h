@@ -113,6 +113,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     beat.set_reaches_control(peer.Is(wire::Hello::COORDINATOR) ? store_.Reachable(now) : AnswersReads(now));
     beat.set_apart(!quorum_.HearsMajority(now));
+    if (ceilings_.contains(peer.hello.region())) beat.set_ceiling(ceilings_[peer.hello.region()]);
     beat.set_vouches(quorum_.caught_up() && !IsOutsideHistory());
     if (!peer.Is(wire::Hello::COORDINATOR)) return;
     *beat.mutable_tip() = tip();
@@ -213,6 +214,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   Election election_;
   Colleagues colleagues_{*this};
   FleetClock clock_{config_.name, config_.unix_ms};
+  // By region, for caps whose start is not stored in time.
+  std::map<std::string, float> ceilings_;
   DemandTracker demand_;
   Planner planner_{config_.learning};
   EndedDrains drains_;

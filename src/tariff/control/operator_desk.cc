@@ -176,7 +176,10 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
     if (absl::Status may = MayChange(change.author, change.request, current->policy()); !may.ok())
       proposal = may;
   }
-  if (!proposal.ok()) return fresh ? Reject(now, *current, proposal.status()) : ReadAndAttempt(now);
+  // A later change that is already known needs no read, which would hold up every change behind this one.
+  const bool overtaken = absl::IsAborted(proposal.status()) && !change.request.in_doubt() &&
+                         Number(current->version()) > change.request.sent_after();
+  if (!proposal.ok()) return fresh || overtaken ? Reject(now, *current, proposal.status()) : ReadAndAttempt(now);
   const std::optional<wire::Policy>& policy = proposal->policy;
   if (!policy) return Finish(now, proposal->result);
   if (MustYield(now, *current))
@@ -216,13 +219,13 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
 bool OperatorDesk::MustYield(Time now, const Snapshot& current) {
   for (const uint64_t stored : current.state().change().recent_ids()) turns_.End(stored);
   const Change& change = changes_.front();
-  const uint64_t next = turns_.Next(now);
-  return next != 0 && next != change.request.id() && change.author.name != kPlannerAuthor;
+  return turns_.MustWait(now, change.Ticket()) && change.author.name != kPlannerAuthor;
 }
 
 void OperatorDesk::Reject(Time now, const Snapshot& current, const absl::Status& why) {
   const Change& change = changes_.front();
-  absl::IsAborted(why) ? turns_.OnConflict(now, change.request) : turns_.End(change.request.id());
+  absl::IsAborted(why) ? turns_.OnConflict(now, change.Ticket(), change.request.conflicts())
+                       : turns_.End(change.request.id());
   if (absl::IsAborted(why) || IsRejected(current.state(), change.request))
     return Finish(now, why, /*settled=*/true);
   if (!change.request.in_doubt() || change.request.id() == 0 || absl::IsUnknown(why) ||

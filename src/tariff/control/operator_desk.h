@@ -51,6 +51,10 @@ class OperatorDesk {
     std::optional<Version> replacing{};
     // By product, a model that the store was seen to hold.
     std::map<std::string, uint64_t> found_models{};
+
+    uint64_t Ticket() const {
+      return ChangeTurns::Ticket(request, author.kind == Credential::Kind::kOperator);
+    }
   };
   using Answer = absl::StatusOr<wire::AdminResponse>;
 

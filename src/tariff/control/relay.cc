@@ -60,10 +60,11 @@ class Relay final : public RouterRole {
   }
   // Those who asked will ask again.
   void OnPartialRead(Time now, const wire::ReadReply& reply) override { FinishRead(now, reply); }
-  void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
+  void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     beat.set_reaches_control(!draining_ && ReachesControl(now));
     beat.set_vouches(std::ranges::any_of(coordinators(), [](const Peer* it) { return it->beat.vouches(); }));
     beat.set_apart(IsApart(now));
+    if (peer.hello.region() == self().region()) beat.set_ceiling(Ceiling(now));
   }
   Time NextTick() const override { return std::min(tick_at_, NextUplinkTick()); }
   void OnTick(Time now) override;

@@ -84,6 +84,7 @@ SnapshotPtr StoreLink::BareRestore() const {
 }
 
 void StoreLink::Know(SnapshotPtr newest) {
+  write_error_.clear();
   known_ = std::move(newest);
   std::erase_if(rivals_, [&](const SnapshotPtr& rival) { return Covers(*known_, *rival); });
 }
@@ -243,6 +244,8 @@ void StoreLink::Write(Time now, VersionId expected, wire::State next, Store::Cal
       stored_fleet_ = next->state().fleet();
       HandOver(at, next);
     }
+    if (absl::IsUnavailable(status) && Reachable(at) && (!known_ || known_->version() < next->version()))
+      write_error_ = std::string(status.message());
     if (absl::IsAborted(status)) run_.Withdraw(Number(next->version()));
     done(at, std::move(status));
   });

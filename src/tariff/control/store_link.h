@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "tariff/mesh/store.h"
@@ -65,6 +66,9 @@ class StoreLink {
   // That of the store, if it has lately answered. Otherwise 0.
   uint64_t Identity(Time now) const;
   bool Reachable(Time now) const;
+  // Why its last write failed, if the store answered reads meanwhile, as one that is full does. Empty once a
+  // later version is known.
+  const std::string& write_error() const { return write_error_; }
   bool EverReached() const { return reached_at_ != kLongAgo; }
   // What the last read found, if it started after a version was known and still found less, another of
   // that number, or a fork, or else did not cover a rival: the store has lost versions, or has never had
@@ -113,6 +117,7 @@ class StoreLink {
   // Of the version that the last read found: 0 if there was none, and absent if it could not be used.
   std::optional<uint64_t> stored_fleet_;
   bool renewing_ = false;
+  std::string write_error_;
   Version disowned_{};
   uint64_t writes_ = 0;
   std::vector<Reader> waiting_;

@@ -36,6 +36,7 @@ class Sublease final : public Allowance {
       spender_.OnDeposit(message.beat().deposit());
       if (message.beat().urgent()) Show(now, {});
     }
+    if (message.has_beat() && matcher.hello.name() == spender_.matcher()) Heed(now, message.beat().ceiling());
     if (message.has_sublease() && Take(now, matcher, message.sublease())) scheduler_.Advance(now);
     return false;
   }
@@ -58,6 +59,10 @@ class Sublease final : public Allowance {
   MeteredLanes& lanes() const { return scheduler_.lanes(); }
   bool capped() const { return capped_since_ != Version{}; }
   bool Warm(Time now) const { return now >= lanes().usable_from(); }
+  double HighestAllowance() const { return stated_part_ * std::min(host_budget_, ceiling_); }
+  void Heed(Time now, float ceiling);
+  // Sets the meters by all that it now knows.
+  void Reset(Time now);
   void Show(Time now, Duration wish);
   // Says that it can run nothing, until its next sublease.
   void GiveUp(Time now);
@@ -93,7 +98,11 @@ class Sublease final : public Allowance {
   Version capped_since_{};
   std::optional<float> region_cap_;
   std::optional<float> fleet_cap_;
-  double highest_allowance_ = 0;
+  double host_budget_ = 0;
+  // Its matcher's `Beat.ceiling`, or 1.
+  double ceiling_ = 1;
+  // The part of its lanes that the policy states.
+  double stated_part_ = 0;
 
   // Of the ledger's last entry.
   Version recorded_{};
@@ -117,21 +126,31 @@ bool Sublease::Adopt(Time now, const Snapshot& snapshot) {
   fleet_cap_ = figure(snapshot.FleetCap());
   // Lanes beyond the policy's bring no budget with them.
   const double stated_lanes = region && hardware ? snapshot.policy().classes(*hardware).lanes() : 0;
-  highest_allowance_ = snapshot.policy().host_budget() * std::min(stated_lanes / lanes().count(), 1.0);
+  host_budget_ = snapshot.policy().host_budget();
+  stated_part_ = std::min(stated_lanes / lanes().count(), 1.0);
   // Baselines may overdraw any host outside overload, while budget is stranded under any region's cap.
   lanes().KeepDebts(capped() || !snapshot.state().caps().empty());
   if (!Warm(now)) {
     // A predecessor may have run ahead of the host budget as far as a window allows, or of a sublease.
-    const Duration lead = std::max(FromSeconds(Seconds(kWindow) * (1 - kWindowLimit * highest_allowance_)),
+    const Duration lead = std::max(FromSeconds(Seconds(kWindow) * (1 - kWindowLimit * HighestAllowance())),
                                    capped() ? kShortLease : Duration{});
     lanes().Open(started_ + std::min(kLongestLead, lead));
   }
   if (const Peer* giver = host_.FindPeer(giver_)) giver_version_ = giver->offered;
   lanes().SetLapse(capped() ? std::max(spender_.until(), std::min(now, lanes().lapse())) : kNoLapse);
-  const double before = lanes().allowance();
-  Set(now, capped() ? Share(lease_.lanes()) : highest_allowance_);
-  if (lanes().allowance() < before) scheduler_.HandBackLateBaselines(now);
+  Reset(now);
   return region && hardware;
+}
+
+void Sublease::Heed(Time now, float ceiling) {
+  const double stated = ceiling > 0 ? ceiling : 1;
+  if (std::exchange(ceiling_, stated) != stated && version_ != Version{}) Reset(now);
+}
+
+void Sublease::Reset(Time now) {
+  const double before = lanes().allowance();
+  Set(now, capped() ? Share(lease_.lanes()) : HighestAllowance());
+  if (lanes().allowance() < before) scheduler_.HandBackLateBaselines(now);
 }
 
 void Sublease::MoveTo(Time now, const std::string& matcher) {
@@ -208,7 +227,7 @@ double Sublease::Share(double leased) const {
        {std::pair(region_cap_, lease_.region_cap()), std::pair(fleet_cap_, lease_.fleet_cap())}) {
     if (own && *own < givers) kept = std::min<double>(kept, *own / givers);
   }
-  return std::min(highest_allowance_, kept * leased / lanes().count());
+  return std::min(HighestAllowance(), kept * leased / lanes().count());
 }
 
 void Sublease::Set(Time now, double allowance) {

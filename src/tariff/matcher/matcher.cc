@@ -314,6 +314,7 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   budget_->FillBeat(now, peer, beat);
   if (peer.Is(wire::Hello::HOST)) {
     beat.set_leaving(leaving());
+    beat.set_ceiling(roster_.ceiling());
     vows_.Answer(now, started_at_, peer.beat, beat);
     orders_.StateTenants(peer, beat);
     if (hosts_.attached() == 0 && !hosts_.stands_by_for().empty())
@@ -418,6 +419,7 @@ void Matcher::OnTick(Time now) {
     budget_->Survey(now);
     KeepUplinks(now);
     if (snapshot()) {
+      if (roster_.SetCeiling(Ceiling(now))) SendBeats(now);
       roster_.pools().Survey(now);
       trader_.Survey(roster_.views());
       orders_.Survey(now);

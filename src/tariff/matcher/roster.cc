@@ -24,7 +24,7 @@ void Roster::TakeShare(Place place) {
   uint32_t lanes = snapshot_->policy().classes(pools_[place.first].hardware).lanes();
   if (member.peer != nullptr && member.peer->hello.lanes() > 0)
     lanes = std::min(lanes, member.peer->hello.lanes());
-  const double most = lanes * snapshot_->policy().host_budget();
+  const double most = lanes * std::min(snapshot_->policy().host_budget(), ceiling_ > 0 ? ceiling_ : 1.0);
   member.most = most;
   if (!capped_ && member.peer != nullptr) member.share = most;
   host.lanes = static_cast<float>(lanes);
@@ -33,6 +33,13 @@ void Roster::TakeShare(Place place) {
   member.permitted = host.rate > 0 && (!member.drained || host.leaving);
   expected_ += member.permitted ? 1 : 0;
   market_.StandingOf(member.id).permitted = member.permitted;
+}
+
+bool Roster::SetCeiling(float ceiling) {
+  if (std::exchange(ceiling_, ceiling) == ceiling) return false;
+  for (const auto& [link, place] : places_) TakeShare(place);
+  ++revision_;
+  return true;
 }
 
 void Roster::Leave(Time now, const Peer& peer) {

@@ -28,6 +28,9 @@ class Roster {
   // the links of the hosts that no longer belong.
   std::vector<LinkId> AdoptRegion(Time now, const SnapshotPtr& snapshot, std::optional<int> region,
                                   bool drained);
+  // As in `Beat.ceiling`. Returns whether it has changed.
+  bool SetCeiling(float ceiling);
+  float ceiling() const { return ceiling_; }
   // Adds the host, unless it is there. Only those that are the matcher's `own` count in its reports.
   void Enrol(Time now, Peer& peer, bool own);
   // One of its own went without notice; a host of that name is there.
@@ -152,6 +155,7 @@ class Roster {
   std::optional<int> region_;
   bool capped_ = false;
   bool all_drained_ = false;
+  float ceiling_ = 0;
   uint64_t revision_ = 0;
   // When each went.
   std::map<std::string, Time> lost_;

@@ -37,6 +37,19 @@ bool RouterRole::IsApart(Time now) const {
                               [&](const Peer* peer) { return Leads(now, *peer) && !peer->beat.apart(); });
 }
 
+float RouterRole::Ceiling(Time now) {
+  if (!snapshot() || std::ranges::none_of(snapshot()->policy().power_caps(), &wire::Policy::PowerCap::start))
+    return ceiling_ = 0;
+  std::optional<float> lowest;
+  for (const Peer* peer : coordinators()) {
+    // One that lacks the last change may not know that its cap was called off.
+    if (peer->IsFresh(now) && Number(peer->version) >= snapshot()->state().change().version())
+      lowest = std::min(lowest.value_or(1), peer->beat.ceiling() > 0 ? peer->beat.ceiling() : 1);
+  }
+  if (lowest) ceiling_ = *lowest < 1 ? *lowest : 0;
+  return ceiling_;
+}
+
 Peer* RouterRole::PickAbroad(Time now) {
   if (!snapshot()) return nullptr;
   std::vector<Peer*> choices;

@@ -32,6 +32,8 @@ class RouterRole : public MeshRole {
   bool ReachesControl(Time now) const;
   // Whether none of the coordinators that it reaches hears a majority. Reports then go to another region too.
   bool IsApart(Time now) const;
+  // The lowest `Beat.ceiling` of its coordinators, or 0. It keeps the last while it hears none.
+  float Ceiling(Time now);
   void Report(Time now, wire::Message& report);
   // The first half of that: it says which history the report's version is of.
   void Identify(wire::Message& report);
@@ -83,6 +85,7 @@ class RouterRole : public MeshRole {
   std::optional<MerkleTree> nonces_;
   uint64_t own_reads_ = 0;
   Time retry_at_ = kNever;
+  float ceiling_ = 0;
 };
 
 }  // namespace tariff

@@ -23,6 +23,8 @@ up to 4 s, and coordinators make other changes wait meanwhile. `RivalOperators.*
 
 **Two wrong guesses.** At first a command gave up after its `--timeout`, and turns went to whoever came first. With the store 140 ms away and a team's job applying its file 24 times at once, an operator's
 `stage start` then failed. Now an operator goes ahead of a team, anything else goes ahead of an apply, and a command gives up only after 256 conflicts.
+Even so, one command won each round: of 30 teams that applied their own products from 70 ms away, 18 had failed after 10 s. So a version lists the latest run of edits that each concern one product and keep
+its baseline. Those conflict only with the same product's, and not with a budget, cap or floor.
 
 We also expected the stored receipt of a rejection to become needless. But two coordinators can judge one request differently on the same policy, since they hear different matchers. It stays.
 

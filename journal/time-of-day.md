@@ -8,6 +8,8 @@ the vote could give, so an unknown clock can lengthen a cap and never shorten it
 The hard case is a rolling restart of three coordinators: one is down, and the other two disagree. So a reading keeps its vote after its coordinator has stopped. It runs on by the steady clock, and is passed to
 those that start later. Only if all restart, one stays down and another is wrong does a cap begin or end late, until the third is heard.
 
+A colleague of an earlier release states no clock, and is left out of the count. At first it was not, and the first coordinator of three to be upgraded never began a cap.
+
 **What lost.** None of these was built.
 
 | option | why not |

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "absl/time/clock.h"
 #include "cli/commands.h"
 #include "cli/operating.h"
 #include "tariff/admin/change.h"
@@ -190,6 +191,8 @@ class Submission {
     request->set_conflicts(conflicts_);
     BaseOn(current, *request);
     *request->mutable_time() = time;
+    // That is only for the command's own trial.
+    if (time.latest_ms() == 0) request->mutable_time()->set_latest_ms(absl::ToUnixMillis(absl::Now()));
     if (absl::Status scoped = CheckProduct(*request, current.policy()); !scoped.ok()) return scoped;
     if (absl::Status set = SetCondition(fleet_, current, flags_, *request); !set.ok()) return set;
     if (!flags_.reason.empty())

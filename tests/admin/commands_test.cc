@@ -355,6 +355,38 @@ TEST_F(Commands, AFileWhoseCapHasBegunCanStillBeStaged) {
   }));
 }
 
+TEST_F(Commands, ATeamsEditConflictsOnlyWithWhatItBearsOn) {
+  AddAds();
+  wire::Policy::Product dearer = TopLevelProduct(policy());
+  dearer.mutable_depths(0)->mutable_stages(0)->set_items(150);
+  Request new_baseline;
+  *new_baseline.mutable_apply_product()->mutable_table() = dearer;
+  const std::vector<std::pair<Request, bool>> cases = {{ParseRequest("budget { lanes: 2 }"), true},
+                                                       {ParseRequest("pin { depth: 'base' }"), true},
+                                                       {ParseRequest("product: 'ads' pin {}"), false},
+                                                       {ParseRequest("product: '*' pin {}"), false},
+                                                       {Apply(policy()), false},
+                                                       {new_baseline, false}};
+  for (const auto& [request, is_stored] : cases) {
+    const Request late = Drafted(request);
+    Must("product: 'ads' pin { depth: 'quick' }");
+    EXPECT_EQ(Submit(late).ok(), is_stored) << request.ShortDebugString();
+  }
+  const Request raise = Drafted(ParseRequest("budget { lanes: 5 }"));
+  Must("budget { lanes: 1 }");
+  Must("product: 'ads' pin {}");
+  EXPECT_EQ(Submit(raise).status().code(), StatusCode::kAborted);
+}
+
+TEST_F(Commands, AKindThatAnEarlierReleaseCopiedHidesNoChange) {
+  Must("set_cap { name: 'heat' lanes: 3 } cap_seconds: 5");
+  Pass(5);
+  const uint64_t seen = state.version();
+  state.mutable_change()->set_version(Plan());
+  EXPECT_EQ(Run(ParseRequest(absl::StrCat("pin {} if_version: ", seen))).code(),
+            StatusCode::kFailedPrecondition);
+}
+
 class RandomCommands : public Commands, public testing::WithParamInterface<int> {
  protected:
   size_t Below(size_t limit) { return random_() % limit; }
@@ -429,7 +461,12 @@ TEST_P(RandomCommands, TakeEffectAtMostOnceAndOnlyOnWhatTheyRead) {
     const absl::Status outcome = Submit(command.request).status();
     if (state.version() != before.version()) {
       ASSERT_FALSE(std::exchange(command.stored, true)) << "stored twice at step " << step;
-      ASSERT_THAT(Changed(command.read, before.policy()), IsEmpty()) << step;
+      // A pin, with the rollout that it aborts, does not bear on a budget.
+      const Request& made = command.request;
+      const bool of_budgets =
+          made.has_budget() || made.has_floor() || made.has_set_cap() || made.has_remove_cap();
+      for (const auto& [path, value] : Changed(command.read, before.policy()))
+        ASSERT_TRUE(of_budgets && (path == "pinned_depth" || path == "stage.default")) << step << " " << path;
     }
     command.failed = command.failed || (!outcome.ok() && !absl::IsUnknown(outcome));
     // A refill drops the receipt of an apply that changed nothing.

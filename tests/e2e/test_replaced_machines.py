@@ -29,11 +29,10 @@ def test_a_matcher_that_stops_with_a_host_strands_nothing(fleet):
     promise("Stranded" not in fleet.tariff("status").stdout, "no budget is stranded")
 
 
-@known_bug("a gateway does not say that it leaves")
 def test_a_replaced_gateway_is_no_laggard(fleet):
     old, address = fleet.find("gateway", "west")[0], f"{fleet.ip}:13000"
     flags = {flag: address for flag in ("listen", "advertise") if f"--{flag}" in old.command}
     fleet.start(like(fleet, old, "successor", number=9, **flags))
     old.stop(signal.SIGTERM)
     time.sleep(SETTLING_S)
-    promise(not any("/gateway/" in node["name"] for node in ask(fleet, "status")["laggards"]), "none lags")
+    assert not any("/gateway/" in node["name"] for node in ask(fleet, "status")["laggards"])

@@ -141,7 +141,7 @@ absl::Status EditWithRollouts(const Request& request, const Policy& old, Policy&
 
 // That of the last change that did not come by the clock.
 uint64_t DecidedVersion(const wire::Change& last) {
-  return last.kind() == wire::Change::ELAPSE ? last.decided_version() : last.version();
+  return KindOf(last) == wire::Change::ELAPSE ? last.decided_version() : last.version();
 }
 
 absl::Status CheckRequest(const wire::State& current, const Request& request) {
@@ -225,6 +225,7 @@ void Enter(const Request& request, const std::string& author, uint64_t version, 
   CountEntry(author == kPlannerAuthor, *change.mutable_planner_entries());
   change.set_previous_version(change.version());
   change.set_version(version);
+  change.set_kind_version(version);
   change.set_author(author);
   change.set_unix_ms(request.unix_ms());
   change.clear_former_unix_ms();
@@ -284,6 +285,7 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
     change.mutable_products()->Assign(products.begin(), products.end());
   }
   AddReceipt(request.id(), version, change);
+  NoteProductEdit(current.state(), request, change);
 
   proposal.result = *std::move(result);
   proposal.result.set_version(version);

@@ -40,6 +40,10 @@ absl::StatusOr<wire::ChangeResult> Edit(const wire::ChangeRequest& request, wire
 // the frozen model, or repeats a freeze.
 bool SetsModel(const wire::ChangeRequest& request, const wire::ChangeResult& result);
 
+inline wire::Change::Kind KindOf(const wire::Change& change) {
+  return change.kind_version() == change.version() ? change.kind() : wire::Change::UNSTATED;
+}
+
 // Whether no operator's request made this version, not even one that made no difference.
 bool IsPlan(const wire::State& state);
 

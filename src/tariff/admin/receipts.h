@@ -18,6 +18,9 @@ void BaseOn(const wire::State& read, wire::ChangeRequest& request);
 // For a request that has no receipt. Aborted means that no copy of it is stored, or ever will be, and that
 // its command may read again. Unknown means that one may have been stored, and its receipt lost.
 absl::Status CheckBase(const wire::State& current, const wire::ChangeRequest& request);
+// Teams' edits of their own products hold up neither each other nor a cut. This enters the request in `next`,
+// the change of the version after `current`, so that `CheckBase` can tell.
+void NoteProductEdit(const wire::State& current, const wire::ChangeRequest& request, wire::Change& next);
 
 // The version that first held the request's change.
 std::optional<uint64_t> FindReceipt(const wire::State& state, const wire::ChangeRequest& request);

@@ -51,6 +51,8 @@ wire::Change WithoutReceipts(wire::Change change) {
   change.clear_former_unix_ms();
   change.clear_decided_version();
   change.clear_planner_entries();
+  change.clear_product_edits();
+  change.clear_product_edits_after();
   return change;
 }
 

@@ -69,13 +69,13 @@ absl::StatusOr<Step> LastStep(const HistoryReader& read, const wire::State& curr
     step.after = step.before;
     const wire::Change& change = step.after.change();
     // Earlier releases stated no kind.
-    if (change.kind() == wire::Change::RETIRE || absl::StartsWith(change.summary(), "- the floor of "))
+    if (KindOf(change) == wire::Change::RETIRE || absl::StartsWith(change.summary(), "- the floor of "))
       return CannotUndo(change, "a `retire` cannot be undone");
     absl::StatusOr<Entry> earlier = FindEntryBefore(read, current, step.after);
     if (!earlier.ok()) return earlier.status();
     step.before = *std::move(earlier);
     // They also ended drains between two entries.
-    if (change.kind() == wire::Change::UNSTATED) {
+    if (KindOf(change) == wire::Change::UNSTATED) {
       if (absl::StrContains(change.summary(), " drained.")) break;
       if (!absl::EndsWith(change.summary(), " more"))
         *step.after.mutable_policy()->mutable_drained() = step.before.policy().drained();

@@ -179,7 +179,8 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
   // A later change that is already known needs no read, which would hold up every change behind this one.
   const bool overtaken = absl::IsAborted(proposal.status()) && !change.request.in_doubt() &&
                          Number(current->version()) > change.request.sent_after();
-  if (!proposal.ok()) return fresh || overtaken ? Reject(now, *current, proposal.status()) : ReadAndAttempt(now);
+  if (!proposal.ok())
+    return fresh || overtaken ? Reject(now, *current, proposal.status()) : ReadAndAttempt(now);
   const std::optional<wire::Policy>& policy = proposal->policy;
   if (!policy) return Finish(now, proposal->result);
   if (MustYield(now, *current))

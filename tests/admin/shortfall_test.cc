@@ -119,5 +119,11 @@ TEST_F(ShortfallTest, CountsOnlyTheHostsThatAProductsDeadlineReaches) {
               testing::IsEmpty());
 }
 
+TEST_F(ShortfallTest, ARegionsOwnHostsAreInReachOfAnyDeadline) {
+  policy_.set_deadline_ms(6);
+  for (wire::Plan::Region& region : *state_.mutable_plan()->mutable_regions()) region.set_demand(100);
+  EXPECT_EQ(Warnings(), "");
+}
+
 }  // namespace
 }  // namespace tariff

@@ -158,7 +158,7 @@ class Capacity {
     Shortfall found{.region = region};
     const Duration deadline = FromMillis(DeadlineMs(policy_, product));
     for (const BaselineSource& source : sources_) {
-      if (!region.empty() &&
+      if (!region.empty() && source.region != entry &&
           StatedRoundTrip(policy_, entry, source.region) > StrainedReach(deadline, deadline))
         continue;
       const double lanes = std::min({source.lanes, left.regions[source.region], left.fleet});

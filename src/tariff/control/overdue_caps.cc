@@ -15,18 +15,16 @@ namespace {
 // Half of the planner's lead, so that it has had time to store the start, and hosts have time to obey.
 constexpr int64_t kGraceMs = 1500;
 
-// Those of the hosts that can get work. A region that has never reported is taken to run those that it
+// Those of the hosts that can get work. A region that is not heard is taken to run those that it
 // expects.
 LaneTotals WorkingLanes(Time now, const Snapshot& snapshot, const ReportBook& reports) {
   const wire::Policy& policy = snapshot.policy();
   std::map<std::string, double> reported;
-  for (const auto& matchers : {reports.Matchers(now), reports.MissingMatchers(now)}) {
-    for (const wire::CellReport* report : matchers) {
-      double& lanes = reported[report->region()];
-      for (const wire::CellReport::Pool& pool : report->pools()) {
-        if (const auto* hardware = Named(policy.classes(), pool.hardware()))
-          lanes += 1.0 * pool.usable_hosts() * hardware->lanes();
-      }
+  for (const wire::CellReport* report : reports.Matchers(now)) {
+    double& lanes = reported[report->region()];
+    for (const wire::CellReport::Pool& pool : report->pools()) {
+      if (const auto* hardware = Named(policy.classes(), pool.hardware()))
+        lanes += 1.0 * pool.usable_hosts() * hardware->lanes();
     }
   }
   LaneTotals lanes{AllLanes(policy).regions};

@@ -166,11 +166,7 @@ TEST_P(OneRequest, HangsThreeRankersAtMost) { EXPECT_THAT(Of(Ailment::kHangs).Ho
 
 TEST_P(OneRequest, CrashesThreeGrpcRankersAtMost) { EXPECT_THAT(Of(Ailment::kDies).HostsTaken(), AFew()); }
 
-// Counting such errors as casualties would condemn sound requests whenever a whole cell's rankers fail.
-TEST(KnownBug, ARequestThatLeavesRankersFailingTakesEveryOneThatItIsTriedOn) {
-  const auto taken = Outbreak(Ailment::kFails, 500, 100).HostsTaken();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, 3), "taken");
-}
+TEST_P(OneRequest, LeavesThreeRankersFailingAtMost) { EXPECT_THAT(Of(Ailment::kFails).HostsTaken(), AFew()); }
 
 // They gave no sign before, so their hosts see just what they would of a deadly request.
 TEST(KnownBug, ASoundRequestThatIsTheFirstToFindThreeRankersUnavailableIsRefused) {
@@ -258,7 +254,7 @@ TEST(Poison, NoRequestIsTakenForItWhenARegionOfSmallCellsPauses) {
 
 // Whatever befalls a whole cell's hosts or rankers, at once or in turn, is not the fault of their requests.
 TEST(Poison, NoRequestIsTakenForItWhenACellFails) {
-  for (const std::string fault : {"pause", "hang", "die"}) {
+  for (const std::string fault : {"pause", "hang", "die", "fail"}) {
     for (const Duration gap : {0ms, 4ms, 15ms}) {
       std::array<std::unique_ptr<Patient>, 24> patients;
       Trial trial(Script(3s, "cell_hosts = 8\nregions.east = { hosts = { gen2 = 24 }, rate = 600 }"),
@@ -269,6 +265,7 @@ TEST(Poison, NoRequestIsTakenForItWhenACellFails) {
         patients[number]->machine = &trial.engine().machine(host);
         if (fault == "pause") trial.engine().Pause(host);
         if (fault != "pause") patients[number]->ailment = fault == "hang" ? Ailment::kHangs : Ailment::kDies;
+        if (fault == "fail") patients[number]->ailment = Ailment::kFails;
       }
       trial.run().Finish();
       EXPECT_EQ(trial.Unanswered(1s), 0) << fault << " " << Millis(gap);

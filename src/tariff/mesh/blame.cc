@@ -4,10 +4,11 @@
 
 namespace tariff {
 
-void Blame::OnLoss(Time now, const Upstream& peer) {
-  std::erase_if(losses_,
-                [&](const Loss& loss) { return loss.link == peer.link || loss.at < now - deadline_; });
-  losses_.push_back({peer.link, std::min(now, peer.silent_since)});
+void Blame::OnLoss(Time now, const Upstream& peer, bool only_erred) {
+  std::erase_if(losses_, [&](const Loss& loss) {
+    return (loss.link == peer.link && loss.only_erred == only_erred) || loss.at < now - deadline_;
+  });
+  losses_.push_back({peer.link, std::min(now, peer.silent_since), only_erred});
 }
 
 // It would have answered a probe at once. And its timeout ran from its last word, a pulse or so before its
@@ -27,7 +28,9 @@ bool Blame::MayHaveFelled(Time now, const Attempt& attempt, const Upstream& peer
 uint32_t Blame::Unexcused(const OpenRequest& request, std::span<Upstream* const> peers, uint32_t earlier,
                           Time shared_since) const {
   int64_t with = std::ranges::count_if(request.attempts, &Attempt::lost);
+  const int64_t errors = std::ranges::count_if(request.attempts, &Attempt::only_erred);
   int64_t without = 0;
+  int64_t errors_without = 0;
   bool may_be_shared = false;
   const auto count_without = [&](Time noticed, Time gone_by) {
     if (noticed < request.started) return;
@@ -36,8 +39,11 @@ uint32_t Blame::Unexcused(const OpenRequest& request, std::span<Upstream* const>
   };
   for (const Loss& loss : losses_) {
     const Attempt* attempt = request.On(loss.link);
-    if (attempt == nullptr || !attempt->lost) count_without(loss.at, loss.at);
+    if (attempt != nullptr && attempt->lost) continue;
+    if (!loss.only_erred) count_without(loss.at, loss.at);
+    if (loss.only_erred && loss.at >= request.started) ++errors_without;
   }
+  with -= std::clamp<int64_t>(errors_without - earlier, 0, errors);
   for (const Upstream* peer : peers) {
     if (!peer->silent()) continue;
     const Attempt* attempt = request.On(peer->link);

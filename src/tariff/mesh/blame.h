@@ -20,8 +20,9 @@ class Blame {
   // The peer has timed out by this rhythm. That is kept until it is gone.
   void OnSilence(const Upstream& peer, const Rhythm& rhythm) { timed_out_by_[peer.link] = rhythm; }
   void OnGone(LinkId link) { timed_out_by_.erase(link); }
-  // The peer's link has closed, or its ranker has lost a call.
-  void OnLoss(Time now, const Upstream& peer);
+  // The peer's link has closed, or its ranker has lost a call or begun to give errors. Odd requests cause
+  // errors all the time, so those excuse no crash or hang.
+  void OnLoss(Time now, const Upstream& peer, bool only_erred = false);
   // Of a peer that is silent, or whose link has just closed. One that was gone before the request got there
   // did not fail of it.
   bool MayHaveFelled(Time now, const Attempt& attempt, const Upstream& peer) const;
@@ -34,6 +35,7 @@ class Blame {
   struct Loss {
     LinkId link{};
     Time at;
+    bool only_erred = false;
   };
 
   // A silent peer had stopped by then.
@@ -41,7 +43,7 @@ class Blame {
 
   bool silence_counts_;
   Duration deadline_ = std::chrono::seconds(1);
-  // One for each link.
+  // One of each kind for each link.
   std::vector<Loss> losses_;
   absl::flat_hash_map<LinkId, Rhythm> timed_out_by_;
 };

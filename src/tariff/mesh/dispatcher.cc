@@ -410,7 +410,10 @@ OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool pr
 
 void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::Reason reason, Refused how,
                            uint32_t casualties) {
-  if (kind_ == Peers::kHosts && casualties > 0) blame_.OnLoss(now, peer);
+  // A ranker's first error since it last answered may be the request's doing, and may last.
+  const bool first_error = reason == v1::Refusal::RANKER_FAILED && peer.suspect_until == kLongAgo;
+  const bool lost = kind_ == Peers::kHosts && (casualties > 0 || first_error);
+  if (lost) blame_.OnLoss(now, peer, /*only_erred=*/casualties == 0);
   OpenRequest* request = requests_.Find(id);
   Attempt* attempt = request != nullptr ? request->On(peer.link) : nullptr;
   if (attempt == nullptr || !attempt->open()) return;
@@ -422,7 +425,8 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
     attempt->at = now;
   }
   if (kind_ == Peers::kRouters) attempt->casualties = StatedCasualties(casualties);
-  if (kind_ == Peers::kHosts && casualties > 0) OnLost(now, *request, *attempt);
+  attempt->only_erred = lost && casualties == 0;
+  if (lost) OnLost(now, *request, *attempt);
   attempt->failed = kind_ == Peers::kHosts && reason == v1::Refusal::RANKER_FAILED;
   if (attempt->failed && peer.suspect_until == kNever) OnFailure(now, peer);
   if (attempt->failed) peer.suspect_until = std::max(peer.suspect_until, now + kWindow);

@@ -56,8 +56,9 @@ struct Attempt {
   bool timed_out = false;
   // Its host's ranker failed on it.
   bool failed = false;
-  // Its peer died holding it, or its host's ranker died or hung on it.
+  // Its peer died holding it, or its host's ranker died or hung on it, or else only began to give errors.
   bool lost = false;
+  bool only_erred = false;
   // As its router last stated them.
   uint32_t casualties = 0;
 

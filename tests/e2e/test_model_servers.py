@@ -260,6 +260,7 @@ def test_an_optional_model_whose_calls_hang_costs_only_its_depth(shop, server):
     server.on_call = lambda request, *_: request.model_name == "second" and mended.wait()
     try:
         assert [shop.rank(**REQUEST).depth for _ in range(4)] == ["quick"] * 4
+        shop.await_log("the ranker lacks second")
     finally:
         mended.set()
     wait_for(lambda: shop.rank(**REQUEST).depth == "deep")

@@ -506,7 +506,10 @@ TEST_F(HostRule, ARequestOutlivesARackWhoseHostsDieMomentsApart) {
 TEST_F(HostRule, AHostIsEjectedForAFailureOnlyOnceAnotherHasServedTheRequest) {
   for (int peer = 0; peer < 4; ++peer) AddPeer();
   Request();
-  for (Upstream& peer : peers_) Refuse(peer, 1, Refused::kFinally, v1::Refusal::RANKER_FAILED);
+  for (int peer = 0; peer < 3; ++peer) {
+    if (peer == 2) Wait(31ms);
+    Refuse(peers_[peer], 1, Refused::kFinally, v1::Refusal::RANKER_FAILED);
+  }
   EXPECT_THAT(finished_, ElementsAre(1));
   Request();
   Refuse(peers_[0], 2, Refused::kFinally, v1::Refusal::RANKER_FAILED);

@@ -163,6 +163,25 @@ def test_a_lists_items_may_come_before_or_after_its_batch(switch, axes):
     assert fleet.scores(IDS) == {7: 56, 8: 64, 9: 72}
 
 
+@pytest.mark.parametrize("keys", ["", "listwise = true"])
+def test_a_history_and_its_weights_share_a_length_of_their_own(switch, keys):
+    nodes = [models.node("Mul", ["seen", "weight"], ["each"]),
+             models.node("ReduceSum", ["each", "one"], ["sum"]), models.node("Add", ["x", "sum"], ["y"])]
+    inputs = [(name, T.FLOAT, ["b", length]) for name, length in (("x", "n"), ("seen", "h"), ("weight", "h"))]
+    fleet = switch(models.model(nodes, inputs, [("y", T.FLOAT, ["b", "n"])], one=[1]), keys)
+    for length in (1, 5):
+        context = {"seen": [2] * length, "weight": [0.5] * length}
+        assert fleet.scores(IDS, context, x=IDS) == {item: item + length for item in IDS}
+
+
+def test_a_context_is_repeated_for_a_model_whose_rows_are_independent(switch):
+    nodes = [models.node("Gemm", ["x", "user"], ["all"], transB=1), models.node("EyeLike", ["all"], ["eye"]),
+             models.node("Mul", ["all", "eye"], ["own"]), models.node("ReduceSum", ["own", "one"], ["y"])]
+    inputs = [(name, T.FLOAT, ["n", 2]) for name in ("user", "x")]
+    fleet = switch(models.model(nodes, inputs, [("y", T.FLOAT, ["n", 1])], one=[1]))
+    assert fleet.scores(IDS, {"user": [2.0, -1.0]}, x=X) == LINEAR
+
+
 def test_a_sample_warms_up_a_model_that_rejects_made_up_values(switch):
     fleet = switch(models.one_hot(), 'sample.colour = "red"')
     assert fleet.scores([7, 8], colour=["blue", "red"]) == {7: 1, 8: 0}

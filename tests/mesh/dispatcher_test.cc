@@ -507,7 +507,7 @@ TEST_F(HostRule, AHostIsEjectedForAFailureOnlyOnceAnotherHasServedTheRequest) {
   for (int peer = 0; peer < 4; ++peer) AddPeer();
   Request();
   for (int peer = 0; peer < 3; ++peer) {
-    if (peer == 2) Wait(31ms);
+    if (peer == 2) Wait(36ms);
     Refuse(peers_[peer], 1, Refused::kFinally, v1::Refusal::RANKER_FAILED);
   }
   EXPECT_THAT(finished_, ElementsAre(1));

@@ -41,8 +41,8 @@ MadeUp::MadeUp(const Mapping& mapping, int items, std::span<const int> widths)
     Random random(index);
     const int rows = input.per_item ? items : 1;
     const int64_t width = widths.empty() || !input.Takes(widths[index]) ? input.width : widths[index];
-    // A list of one could be broadcast to the items' length.
-    for (int row = 0; row < (list != nullptr ? 2 : rows); ++row)
+    // A list of one could be broadcast to the items' length, and one of two pass for classes.
+    for (int row = 0; row < (list != nullptr ? 3 : rows); ++row)
       MakeUp(mapping.spec(), input, width, random, values_[index]);
     feed_.inputs.push_back(&input);
     feed_.widths.push_back(CountOf(values_[index]) / rows);

@@ -129,7 +129,8 @@ absl::Status Mapping::AddInput(const Port& port, bool own_length) {
       ReadAs(input, axis_, fixed_items_ > 0 ? length == fixed_items_ : length < 0);
   if (!read)
     return Invalid("the input ", Describe(port), " may leave only one dimension open beside the items'");
-  const std::optional<Input> once = ReadAs(input, axis_, false);
+  // Several features fill each row side by side, and whole lists would lie end to end.
+  const std::optional<Input> once = input.features.size() == 1 ? ReadAs(input, axis_, false) : std::nullopt;
   as_context_.push_back(once && (own_length || fixed_items_ > 0) && model_->signature().inputs.size() > 1
                             ? std::make_unique<Input>(*once)
                             : nullptr);

@@ -136,11 +136,27 @@ class Patience {
     until_ = now + kLongestRun;
   }
 
+  // A first run may compile the model. But one thread checks all of a host's models, so a server that has
+  // hung gets little more than it has ever needed, until it has been seen to restart or change.
+  Duration OfACheck() {
+    const std::lock_guard lock(mutex_);
+    return until_ == kLongAgo ? kLongestRun : std::clamp(2 * longest_, kLeast, kLongestRun);
+  }
+  void OnAnswer(Duration took) {
+    const std::lock_guard lock(mutex_);
+    longest_ = std::max(longest_, took);
+  }
+  void OnChange() {
+    const std::lock_guard lock(mutex_);
+    until_ = kLongAgo;
+  }
+
  private:
   static constexpr Duration kLeast = FromMillis(500);
 
   std::mutex mutex_;
   Duration length_{};
+  Duration longest_{};
   Time until_ = kLongAgo;
 };
 
@@ -228,12 +244,15 @@ class ServedModel final : public Model {
     request.set_model_version(scouts ? "" : Version());
     const Time began = Now();
     const Duration patience = patience_->At(began);
-    const Duration timeout = std::min(std::clamp(due - began, {}, kLongestRun) + patience, kLongestRun);
+    const Duration timeout = due == kNever
+                                 ? patience_->OfACheck()
+                                 : std::min(std::clamp(due - began, {}, kLongestRun) + patience, kLongestRun);
     auto response = Ask<inference::InferResponse>(spec_, "ModelInfer", request, timeout);
+    if (response.ok()) patience_->OnAnswer(Now() - began);
     if (response.ok() && IsOwn(response->model_version())) return response;
     // The server ends a call at the same deadline, by a clock that may be a little ahead.
     const bool timed_out = !response.ok() && Now() - began > timeout - patience / 10;
-    if (timed_out) patience_->OnTimeout(Now(), patience);
+    if (timed_out && due != kNever) patience_->OnTimeout(Now(), patience);
     if (timed_out || response.ok()) {
       // After a timeout the server may still be computing, so it gets no work until it has passed a check.
       if (!scouts) gone_ = true;
@@ -266,6 +285,9 @@ class ServerSource final : public ModelSource {
   // Servers give all kinds of codes for a model that they have yet to load.
   absl::StatusOr<std::string> Stamp() override {
     auto metadata = AskMetadata(spec_, spec_.version);
+    if (metadata.ok() ? metadata->SerializeAsString() != metadata_.SerializeAsString()
+                      : !absl::IsDeadlineExceeded(metadata.status()))
+      patience_->OnChange();
     if (!metadata.ok()) return absl::UnavailableError(metadata.status().message());
     metadata_ = *std::move(metadata);
     return metadata_.SerializeAsString();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/models/made_up.h"
@@ -19,6 +20,8 @@ constexpr float kListEffect = 0.1F;
 constexpr float kRounding = 1e-3F;
 // Hardly any model has a number of classes that both this and the next number divide.
 constexpr int kTellingItems = 13;
+// More inputs than this are tried only one at a time.
+constexpr size_t kMostCombined = 8;
 
 // Whether the first item scores differently among others than alone. It misses many listwise models, and
 // serves only to tell their owners that a list must not be split or padded.
@@ -81,8 +84,9 @@ bool ScoresEachItem(ScorerSpec spec, const std::shared_ptr<Model>& model, const 
 
 bool IsOpen(const Port& port, size_t axis) { return axis < port.shape.size() && port.shape[axis] < 0; }
 
-Exact ListEffectAlong(size_t axis, const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
-  const absl::StatusOr<Mapping> mapping = Mapping::Make(spec, model, {axis});
+Exact ListEffectIn(const Mapping::Layout& layout, const ScorerSpec& spec,
+                   const std::shared_ptr<Model>& model) {
+  const absl::StatusOr<Mapping> mapping = Mapping::Make(spec, model, layout);
   if (!mapping.ok()) return 0;
   MadeUp items(*mapping, kTellingItems);
   const Exact effect = items.ListEffect();
@@ -90,13 +94,49 @@ Exact ListEffectAlong(size_t axis, const ScorerSpec& spec, const std::shared_ptr
   return std::max(effect, items.ListEffect());
 }
 
+// Inputs may share a length of their own, as a history and its mask do, so sets of them are tried.
+Mapping::Layout WithOwnLengths(size_t axis, const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+  std::vector<std::string> open;
+  for (const Port& port : model->signature().inputs) {
+    if (IsOpen(port, axis)) open.push_back(port.name);
+  }
+  std::vector<std::set<std::string>> sets(1);
+  for (const std::string& name : open) {
+    const size_t extended = open.size() <= kMostCombined ? sets.size() : 1;
+    for (size_t index = 0; index < extended; ++index) sets.emplace_back(sets[index]).insert(name);
+  }
+  Mapping::Layout layout{axis};
+  for (const std::set<std::string>& names : sets) {
+    if (!names.empty() && names.size() < open.size() && ScoresEachItem(spec, model, {axis, names}))
+      layout.own_lengths.insert(names.begin(), names.end());
+  }
+  return layout;
+}
+
 // An input of [?, ?, 8] may hold items with a history each, lists of items, or a list's items first and the
-// batch second. Of the last two, the items' axis is the one along which scores affect each other.
-size_t FindAxis(const ScorerSpec& spec, const std::shared_ptr<Model>& model, size_t likely) {
+// batch second. Many layouts give an output of the right size, so one that has `passed` is left only where
+// rows affect each other. Nothing if the one by the shapes, with the `likely` axis, stands.
+std::optional<Mapping::Layout> FindLayout(const ScorerSpec& spec, const std::shared_ptr<Model>& model,
+                                          size_t likely, bool passed) {
+  const std::vector<Port>& inputs = model->signature().inputs;
+  const bool in_doubt = !passed || spec.listwise.value_or(false);
+  const bool may_hold_lists = in_doubt || (!spec.listwise && !spec.column);
   const auto second_open = [](const Port& port) { return IsOpen(port, 1); };
-  if (std::ranges::none_of(model->signature().inputs, second_open) || !ScoresEachItem(spec, model, {1}))
-    return likely;
-  return ListEffectAlong(0, spec, model) > 2 * ListEffectAlong(1, spec, model) + kRounding ? 0 : 1;
+  size_t axis = likely;
+  if ((may_hold_lists || likely == 1) && std::ranges::any_of(inputs, second_open) &&
+      ScoresEachItem(spec, model, {1})) {
+    Mapping::Layout lists = WithOwnLengths(1, spec, model);
+    const Exact effect = ListEffectIn(lists, spec, model);
+    const bool items_first = ListEffectIn({0}, spec, model) > 2 * effect + kRounding;
+    if (!items_first && (in_doubt || likely == 1 || inputs.size() == 1 || effect > kRounding)) return lists;
+    axis = 0;
+  }
+  Mapping::Layout rows{axis};
+  // A server may join calls along the first axis, where uneven lengths would shift other calls' rows.
+  if (axis == 0 && spec.server.empty() && inputs.size() > 1 &&
+      (!passed || ListEffectIn(rows, spec, model) > kRounding))
+    rows = WithOwnLengths(0, spec, model);
+  return axis != likely || !rows.own_lengths.empty() ? std::optional(rows) : std::nullopt;
 }
 
 }  // namespace
@@ -114,20 +154,9 @@ absl::StatusOr<Checked> WarmUp(const ScorerSpec& spec, const std::shared_ptr<Mod
   // This comes first, so that a server's first faults are not taken for a layout's.
   absl::StatusOr<Checked> checked = RunTrials(std::move(by_shapes));
   if (absl::IsUnavailable(checked.status())) return checked;
-
-  const size_t axis = checked.ok() && !checked->mapping.whole() ? likely : FindAxis(spec, model, likely);
-  Mapping::Layout layout{axis};
-  const std::vector<Port>& inputs = model->signature().inputs;
-  const auto open = [&](const Port& port) { return IsOpen(port, axis); };
-  // A server may join calls along the first axis, where uneven lengths would shift other calls' rows.
-  if (std::ranges::count_if(inputs, open) > 1 && (axis == 1 || spec.server.empty())) {
-    for (const Port& port : inputs) {
-      if (open(port) && ScoresEachItem(spec, model, {axis, {port.name}}))
-        layout.own_lengths.insert(port.name);
-    }
-  }
-  if (axis == likely && layout.own_lengths.empty()) return checked;
-  return RunTrials(Mapping::Make(spec, model, layout));
+  const std::optional<Mapping::Layout> layout =
+      FindLayout(spec, model, likely, checked.ok() && checked->warm());
+  return layout ? RunTrials(Mapping::Make(spec, model, *layout)) : std::move(checked);
 }
 
 }  // namespace tariff::models

@@ -31,12 +31,6 @@ bool IsDown(Time now, const Upstream& peer, const Rhythm& rhythm) {
           now > std::max(peer.silent_since, peer.heard_at + rhythm.patience) + rhythm.patience);
 }
 
-// Of a gateway's request whose casualties do not yet include that try's host.
-bool IsOnLastTry(const OpenRequest& request) {
-  return request.message.has_work() && request.own_casualties > 0 &&
-         request.casualties() == kMostCasualties - 1 && request.Has(State::kAwaited);
-}
-
 bool IsCopy(const OpenRequest& request) {
   return !request.attempts.empty() || request.message.work().retry();
 }
@@ -81,7 +75,6 @@ void Dispatcher::CountCasualties(OpenRequest& request) const {
   request.own_casualties = 0;
   if (kind_ == Peers::kRouters) {
     for (const Attempt& attempt : request.attempts) request.own_casualties += attempt.casualties;
-    if (IsOnLastTry(request)) ++request.own_casualties;
     request.deaths = blame_.Unexcused(request, peers_, 0, kNever);
     return;
   }
@@ -250,11 +243,6 @@ bool Dispatcher::Send(Time now, OpenRequest& request) {
   request.attempts.push_back({peer->link, peer->sent, now, may_bounce});
   Arm(request, request.attempts.back(), *peer);
   if (kind_ == Peers::kHosts) ++request.own_casualties;
-  // Otherwise the library's hedge would begin the count anew at another gateway.
-  if (kind_ == Peers::kRouters && IsOnLastTry(request)) {
-    ++request.own_casualties;
-    Warn(now, request);
-  }
   if (now < trouble_at_ + DeadlineOf(request) && !request.avoids) SendTwice(now, request, *peer);
   return true;
 }

@@ -9,6 +9,8 @@
   each other that fails without the request (`mesh/blame.h`), so a paused cell or a dying rack uses up nothing.
 - **What is left.** A matcher that warns after one host may try a second while another cell tries two, which makes four. A router that goes silent cannot say what its copy
   has done. Two deadly requests in one cell at once can excuse each other.
+- **Tried and undone.** In the failing test, the fourth and fifth copies come from the library's hedge, which no gateway has told of any casualty. Stricter matchers changed nothing.
+  A gateway that reports its last try held the count to three, but three simulations of ordinary faults then refused sound requests. A paused host looks like one that the request has stopped.
 - **Cost.** A request that three live hosts hold without answering gets no fourth.
 - **Tests.** `Poison/OneRequest.*` (deadlines from 180 ms to 2 s, one cell and six), `Poison.NoRequestIsTakenForItWhenACellFails`.
   Expected to fail: `KnownBug.ARequestThatTwoCellsTryAtOnce*`. Two regions with cells of one or two hosts lost four or five (simulated), and with cells of five or more never over three.

@@ -509,7 +509,9 @@ TEST_F(HostRule, AHostIsEjectedForAFailureOnlyOnceAnotherHasServedTheRequest) {
   for (int peer = 0; peer < 3; ++peer) {
     if (peer == 2) Wait(36ms);
     Refuse(peers_[peer], 1, Refused::kFinally, v1::Refusal::RANKER_FAILED);
+    peers_[peer].serving = false;
   }
+  for (Upstream& peer : peers_) peer.serving = true;
   EXPECT_THAT(finished_, ElementsAre(1));
   Request();
   Refuse(peers_[0], 2, Refused::kFinally, v1::Refusal::RANKER_FAILED);

@@ -14,7 +14,7 @@
 namespace tariff::models {
 namespace {
 
-// Each may land in a batch with another bad request's first call.
+// The first may land in a batch with a bad request's call that was already on its way.
 constexpr int kRetriesAtAServer = 3;
 constexpr Duration kLongestWait = FromMillis(250);
 constexpr Duration kWaitStep = FromMillis(1);
@@ -22,9 +22,14 @@ constexpr Duration kWaitStep = FromMillis(1);
 // The calls of a failed batch would be retried together, and be batched again. So the lanes of all hosts that
 // share a server retry in turn. Their lock is an abstract socket's name, which has the same reach as a
 // loopback address, and is freed if its holder dies.
-bool AwaitLock(const Descriptor& lock, const std::string& server, Time until) {
+sockaddr_un LockOf(const std::string& server) {
   sockaddr_un address{.sun_family = AF_UNIX, .sun_path = {}};
   absl::StrCat("tariff-retry ", server).copy(address.sun_path + 1, sizeof(address.sun_path) - 1);
+  return address;
+}
+
+bool AwaitLock(const Descriptor& lock, const std::string& server, Time until) {
+  const sockaddr_un address = LockOf(server);
   while (bind(lock.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 &&
          errno == EADDRINUSE) {
     if (Now() >= until) return false;
@@ -37,10 +42,16 @@ absl::Status ModelsFault(const absl::Status& failure) { return absl::InternalErr
 
 }  // namespace
 
+bool RetriesUnderWay(const std::string& server) {
+  const Descriptor asking(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const sockaddr_un address = LockOf(server);
+  return connect(asking.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+}
+
 absl::Status RetryOrBlame(const Checked& model, const Rows& rows, const absl::Status& failure, Slice& slice) {
   const Mapping& mapping = model.mapping;
   const std::string& server = mapping.spec().server;
-  const Descriptor lock(server.empty() ? -1 : socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const Descriptor lock(server.empty() ? -1 : socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   const Time asked = Now();
   const bool in_turn = server.empty() || AwaitLock(lock, server, std::min(slice.due, asked + kLongestWait));
   slice.waited += Now() - asked;

@@ -13,4 +13,7 @@ namespace tariff::models {
 // go on failing while made-up items pass. Any other error is the model's.
 absl::Status RetryOrBlame(const Checked& model, const Rows& rows, const absl::Status& failure, Slice& slice);
 
+// Whether any host's lane is doing that at the server. Another call must wait, or it may join the batch.
+bool RetriesUnderWay(const std::string& server);
+
 }  // namespace tariff::models

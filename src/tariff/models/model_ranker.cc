@@ -5,6 +5,7 @@
 #include <mutex>
 #include <numeric>
 #include <stdexcept>
+#include <thread>
 
 #include "absl/cleanup/cleanup.h"
 #include "absl/container/flat_hash_map.h"
@@ -266,7 +267,12 @@ void Score(const Group& group) {
 void ScoreInTurn(const Group& group, ServerTurns& turns) {
   const ScorerSpec& spec = group.model->mapping.spec();
   const Time asked = Now();
-  const bool has_turn = turns.Take(spec.server, spec.server_calls);
+  bool has_turn = turns.Take(spec.server, spec.server_calls);
+  if (has_turn && RetriesUnderWay(spec.server)) {
+    turns.End(spec.server);
+    has_turn = false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
   group.slices.front()->waited = Now() - asked;
   for (Slice* slice : group.slices) slice->deferred = !has_turn;
   if (!has_turn) return;

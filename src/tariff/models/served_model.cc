@@ -221,9 +221,9 @@ class ServedModel final : public Model {
     return version_.value_or("");
   }
 
-  // Where the metadata lists no versions, only a run that names none shows that there is a new one.
+  // Only a run that names no version shows that the server's choice has changed.
   bool TakeScoutsTurn() {
-    if (!spec_.version.empty() || !listed_.empty() || outdated_ || Version().empty()) return false;
+    if (!spec_.version.empty() || !names_versions_ || outdated_) return false;
     const std::lock_guard lock(mutex_);
     if (Now() < scout_at_) return false;
     scout_at_ = Now() + kScoutPeriod;
@@ -236,6 +236,7 @@ class ServedModel final : public Model {
     const auto as_number = [](const std::string& version) { return std::pair(version.size(), version); };
     if (!version_)
       version_ = ran.empty() && !listed_.empty() ? std::ranges::max(listed_, {}, as_number) : ran;
+    if (!ran.empty()) names_versions_ = true;
     return ran.empty() || ran == version_;
   }
 
@@ -269,6 +270,7 @@ class ServedModel final : public Model {
   const Signature signature_;
   const std::vector<std::string> listed_;
   const std::shared_ptr<Patience> patience_;
+  std::atomic<bool> names_versions_ = false;
   std::atomic<bool> alarm_ = false;
   std::atomic<bool> outdated_ = false;
   std::atomic<bool> gone_ = false;

@@ -14,6 +14,7 @@ import pytest
 from pytest import approx
 
 from harness import BIN, ROOT, loopback_address, wait_for
+from known_bug import known_bug, promise
 from model_fleet import ONE_SCORER, TWO_SCORERS, ModelFleet, api  # noqa: F401
 
 if not (BIN / "tariff-host-onnx").exists() and not os.environ.get("CI"):
@@ -180,6 +181,15 @@ def test_a_context_is_repeated_for_a_model_whose_rows_are_independent(switch):
     inputs = [(name, T.FLOAT, ["n", 2]) for name in ("user", "x")]
     fleet = switch(models.model(nodes, inputs, [("y", T.FLOAT, ["n", 1])], one=[1]))
     assert fleet.scores(IDS, {"user": [2.0, -1.0]}, x=X) == LINEAR
+
+
+@known_bug("made-up items that are all alike show no effect of the list, so each item gets a list of its own")
+def test_an_undeclared_model_of_lists_gets_them_whole_though_it_has_a_sample(switch):
+    nodes = [models.node("ReduceMean", ["x"], ["mean"], axes=[1]),
+             models.node("Sum", ["x", "mean", "user"], ["y"])]
+    inputs = [("x", T.FLOAT, ["b", "n"]), ("user", T.FLOAT, ["b", 1])]
+    fleet = switch(models.model(nodes, inputs, [("y", T.FLOAT, ["b", "n"])]), "sample.x = 1")
+    promise(fleet.scores(IDS, {"user": [0]}, x=IDS) == {7: 15, 8: 16, 9: 17}, "the list's own scores")
 
 
 def test_a_sample_warms_up_a_model_that_rejects_made_up_values(switch):

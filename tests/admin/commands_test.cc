@@ -1,4 +1,6 @@
 // Commands as operators give them: late, doubled, at once, and beside the planner's own changes.
+#include <gtest/gtest-spi.h>
+
 #include <functional>
 #include <map>
 #include <optional>
@@ -16,6 +18,7 @@
 #include "tariff/policy/cells.h"
 #include "tariff/policy/history_length.h"
 #include "tariff/policy/products.h"
+#include "tariff/policy/validate.h"
 
 namespace tariff {
 namespace {
@@ -385,6 +388,27 @@ TEST_F(Commands, AKindThatAnEarlierReleaseCopiedHidesNoChange) {
   state.mutable_change()->set_version(Plan());
   EXPECT_EQ(Run(ParseRequest(absl::StrCat("pin {} if_version: ", seen))).code(),
             StatusCode::kFailedPrecondition);
+}
+
+using KnownBugOfCommands = Commands;
+
+// Those routers take a policy only if all its drains are known places.
+TEST_F(KnownBugOfCommands, AKeptDrainStopsAnEarlierReleasesRouters) {
+  Must("drain { names: 'east/old/9' }");
+  wire::Policy file = SamplePolicy();
+  file.mutable_cells(2)->mutable_pools(0)->set_count(9);
+  Must(Apply(file));
+  const std::vector<std::string> drained(policy().drained().begin(), policy().drained().end());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(KnownPlaces(policy(), drained), drained), "drained");
+}
+
+// It does not read again after a conflict.
+TEST_F(KnownBugOfCommands, AnEarlierReleasesCommandFailsBesideAnother) {
+  Request earlier = ParseRequest("set_cap { name: 'a' lanes: 3 }");
+  earlier.set_sent_after(state.version());
+  Must("set_cap { name: 'b' lanes: 3 }");
+  const bool stored = Submit(earlier).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stored), "stored");
 }
 
 class RandomCommands : public Commands, public testing::WithParamInterface<int> {

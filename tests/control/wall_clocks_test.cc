@@ -1,4 +1,6 @@
 // Timed caps, where a machine's time of day is wrong.
+#include <gtest/gtest-spi.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -119,6 +121,17 @@ TEST_P(OverdueCap, BindsFromItsStartToItsEndThoughTheStoreIsDown) {
   EXPECT_EQ(Metric(Kind::kGateway, "tariff_gateway_refusals_total"), refusals);
   RunFor(5s);
   EXPECT_GT(LanesSpentIn(3s), 3.6);
+}
+
+using KnownBugOfOverdueCaps = OverdueCap;
+
+TEST_F(KnownBugOfOverdueCaps, RoutersThatHearNoCoordinatorMissTheStart) {
+  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 7, 0).has_changed());
+  RunFor(2s);
+  CutRoutersFromCoordinators();
+  RunFor(6s);
+  const double lanes = LanesSpentIn(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lanes, 1.05 * 3), "lanes");
 }
 
 class OneWrongClock : public WallClocks, public testing::WithParamInterface<int> {};

@@ -16,4 +16,4 @@ A region of which nothing is heard counts for the whole cap.
 **Cost.** After such a restore beside a dead region, the others serve only baselines until it is retired.
 If a region is heard in part, hosts that the backup neither counts nor expects are still missed. No node in reach knows of them.
 
-**Tests.** `UnconfirmedCut.AfterARestore*`.
+**Tests.** `UnconfirmedCut.AfterARestore*`, `UnconfirmedCut.DoesNotShrink*`, and `Census.*`, whose hosts are all reported twice.

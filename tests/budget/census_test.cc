@@ -1,5 +1,6 @@
 #include "tariff/budget/census.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -179,6 +180,17 @@ TEST(Census, NodesThatStopInOrderGoAtOnce) {
   region.Run(1s);
   EXPECT_EQ(region.stored().matchers_size(), 1);
   EXPECT_EQ(region.stored().lanes(), 3);
+}
+
+TEST(KnownBugOfTheCensus, HostsThatLaterJoinAMatcherWhichWasCutOffAndReplacedAreMissed) {
+  Region region;
+  region.nodes()[1].presence = kSilent;
+  region.Start(0);
+  region.Run(11s);
+  region.nodes()[4].presence = kSilent;
+  region.SetCap(5);
+  region.Run(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(region.Counted(), region.TrueLanes()), "Counted");
 }
 
 }  // namespace

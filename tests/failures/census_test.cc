@@ -1,4 +1,6 @@
 // Cuts that silent hosts miss, whatever the coordinators forget.
+#include <gtest/gtest-spi.h>
+
 #include "absl/strings/str_format.h"
 #include "failures/reshaping.h"
 
@@ -144,6 +146,44 @@ TEST(UnconfirmedCut, AfterARestoreASilentRegionCountsForMoreHostsThanItExpects) 
   EXPECT_GT(trial.Lanes(22s, 26s, kWest), 1.2);
   EXPECT_LE(trial.MostLanes(22s, 26s), 1.05 * 4);
   EXPECT_EQ(trial.Unanswered(22s), 0);
+}
+
+// The working matcher is cut off with half of eight hosts. From 10 s, the first version is restored while all
+// other routers and the coordinators restart.
+class RestoreBesideAnIsland : public Reshaping {
+ public:
+  RestoreBesideAnIsland(int expected, double cap)
+      : Reshaping(
+            Script(28s, absl::StrFormat(
+                            "regions.east = { hosts = { gen2 = 8 }, expected = { gen2 = %d }, rate = 600 }",
+                            expected)),
+            WithFirstPolicy(CapAt(cap))) {
+    const std::vector<NodeId> hosts = All(*this, Kind::kHost);
+    Until(8s);
+    const NodeId standby = Standby(*this);
+    const NodeId feeder = Find(Kind::kMatcher, standby == Find(Kind::kMatcher) ? 1 : 0);
+    Partition({hosts[0], hosts[1], hosts[2], hosts[3], feeder, Find(Kind::kGateway)});
+    Until(10s);
+    std::vector<NodeId> others = All(*this, Kind::kCoordinator);
+    others.insert(others.end(), {standby, Find(Kind::kGateway, 1)});
+    for (const NodeId node : others) engine().Kill(node);
+    Restore(run().fleet().store().versions().front()->state(), Version{1000});
+    for (const NodeId node : others) engine().Start(node);
+  }
+};
+
+TEST(UnconfirmedCut, DoesNotShrinkWhatARestoreLeftInDoubt) {
+  RestoreBesideAnIsland trial(/*expected=*/8, /*cap=*/7);
+  trial.Until(21s);
+  trial.Edit(CapAt(4.4));
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(24s, 28s), 1.05 * 4.4);
+}
+
+TEST(KnownBugOfTheCensus, HostsThatABackupNeitherCountsNorExpectsAreMissedIfTheirRegionIsHeard) {
+  RestoreBesideAnIsland trial(/*expected=*/4, /*cap=*/4);
+  trial.run().Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(trial.MostLanes(24s, 28s), 1.05 * 4), "MostLanes");
 }
 
 }  // namespace

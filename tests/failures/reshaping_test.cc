@@ -29,15 +29,13 @@ constexpr std::string_view kLight = R"(
 constexpr std::string_view kNorthCutOff =
     R"({ at_s = 3, for_s = 10, do = "isolate", role = "all", region = "north", from = "other_regions" },)";
 
-// The north hears of the cut, and has no share of it, before its gateways have links abroad again.
-TEST(KnownBugOfAMissedCut, IsMadeUpForFromDepthWhichReturnsAfterwards) {
+TEST(MissedCut, IsMadeUpForFromDepthWhichReturnsAfterwards) {
   Reshaping trial(
       Script(19s, kLight, std::string(kNorthCutOff) + R"({ at_s = 5, do = "budget", value = 0.5 })"));
   trial.FinishAndCheck({"refused_without_cause"});
   EXPECT_GT(trial.Lanes(8s, 13s, kNorth), 2.5) << "it has not heard of the cut";
   EXPECT_LE(trial.MostLanes(7s, 19s), 1.05 * 6);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(4s), 0), "Unanswered");
-  EXPECT_EQ(trial.Unanswered(4s, 13s) + trial.Unanswered(13250ms), 0);
+  EXPECT_EQ(trial.Unanswered(4s), 0);
   EXPECT_GT(trial.Lanes(16s, 19s), 0.93 * 6);
 }
 

@@ -102,6 +102,28 @@ TEST(UnconfirmedCut, IsMadeUpForIfMatchersRestartAcrossItAndAgainAmongHostsThatM
   EXPECT_LE(trial.MostLanes(13s, 18s), 1.05 * 5);
 }
 
+TEST(UnconfirmedCut, IsMadeUpForThoughNoPlannerOutlivesIt) {
+  Reshaping trial(Script(14s, R"(
+    regions.east = { hosts = { gen2 = 8 }, rate = 150, rtt_ms = { west = 10 } }
+    regions.west = { hosts = { gen2 = 4 }, rate = 150 })"));
+  trial.Until(3s);
+  trial.CutOffCell(kWest);
+  trial.Until(8s);
+  std::vector<NodeId> coordinators = All(trial, Kind::kCoordinator);
+  const auto planner = std::ranges::find(coordinators, trial.newest().plan().planner(), [&](NodeId node) {
+    return trial.run().fleet().layout().nodes[node].name;
+  });
+  ASSERT_NE(planner, coordinators.end());
+  trial.engine().Kill(*planner);
+  coordinators.erase(planner);
+  trial.Edit(CapAt(5.5));
+  trial.Until(trial.run().now() + 200ms);
+  for (const NodeId node : coordinators) trial.engine().Kill(node);
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(11s, 14s), 1.05 * 5.5);
+  EXPECT_EQ(trial.Unanswered(8s), 0);
+}
+
 TEST(UnconfirmedCut, CostsNothingForDeadHostsWhoseMatchersHaveIt) {
   Reshaping trial(TwoRegions(10s));
   trial.Until(3s);

@@ -8,6 +8,7 @@ Holder::Holder(Version since, std::optional<Opening> opening) : since_(since), o
   terms_.set_per_lane(1);
   terms_.set_spread(1);
   floor_until_ = opening->read_at + kFloorTerm;
+  if (opening->withheld > 0) ceiling_ = (1 - Within(opening->withheld, 1)) * terms_.floor();
 }
 
 Time Holder::NextFall(Time at) const {

@@ -14,6 +14,8 @@ struct Opening {
   double floor = 0;
   // When that read began.
   Time read_at;
+  // The part of the cap that silent hosts may be spending.
+  double withheld = 0;
 };
 
 // What one matcher process holds of one cap, in shares. Wherever its terms may fall, `leased_until` is when

@@ -1,6 +1,7 @@
 #include "tariff/control/openings.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 #include <string>
@@ -100,12 +101,17 @@ void OpenFloors(Time now, const ReportBook& reports, wire::State& state) {
     }
     const bool any_heard = !regions.empty();
     for (const wire::Census& row : state.census()) {
+      const double silent_lanes = static_cast<double>(row.lanes()) - heard_lanes[row.region()];
       for (const wire::Census::Matcher& matcher : row.matchers()) {
         if (!covers(row.region()) || heard.contains(matcher.name())) continue;
         if (!any_heard) {
           of(row.region()).Add({matcher.name(), static_cast<double>(matcher.lanes()), row.region()});
-        } else if (heard_lanes[row.region()] < static_cast<double>(row.lanes())) {
+        } else if (silent_lanes > 0) {
           tokens.push_back({matcher.name(), kToken, row.region()});
+          // Matchers withhold this from their opening floors, since no planner may come to tell them.
+          const int index = PlaceOf(policy.regions(), row.region()).value_or(0);
+          if (std::isinf(row.region_cap()) && std::isinf(row.fleet_cap()))
+            state.mutable_plan()->mutable_regions(index)->set_stranded(silent_lanes * row.host_budget());
         }
       }
     }

@@ -222,18 +222,24 @@ void LeasedBudget::Survey(Time now) {
 }
 
 std::vector<LinkId> LeasedBudget::OnVersion(Time now) {
-  const auto terms = [&](const std::optional<Snapshot::Cap>& stated) -> std::optional<budget::Cap> {
+  const auto terms = [&](const std::optional<Snapshot::Cap>& stated,
+                         double stranded) -> std::optional<budget::Cap> {
     if (!stated) return std::nullopt;
     capped_since_ = std::max(capped_since_, stated->since);
     budget::Cap cap{stated->since, stated->lanes, std::nullopt};
     const std::optional<double> floor = stated->FloorOf(matcher_.self().name());
-    if (floor && read_ && read_->version < cap.since) cap.opening = {*floor, read_->began};
+    if (floor && read_ && read_->version < cap.since)
+      cap.opening = {*floor, read_->began, stranded / cap.lanes};
     return cap;
   };
   const std::optional<int> region = snapshot().FindRegion(matcher_.self().region());
-  lender_.OnVersion(
-      now, {region ? terms(snapshot().RegionCap(*region)) : std::nullopt, terms(snapshot().FleetCap())},
-      LongestLease(snapshot().deadline()));
+  double stranded = 0;
+  for (const wire::Plan::Region& planned : snapshot().plan().regions()) stranded += planned.stranded();
+  const double stranded_here = region ? snapshot().plan().regions(*region).stranded() : 0;
+  lender_.OnVersion(now,
+                    {region ? terms(snapshot().RegionCap(*region), stranded_here) : std::nullopt,
+                     terms(snapshot().FleetCap(), stranded)},
+                    LongestLease(snapshot().deadline()));
   roster_.SetCapped(now, lender_.capped());
   if (!lender_.capped()) {
     askers_.clear();

@@ -259,8 +259,10 @@ def test_an_optional_model_whose_calls_hang_costs_only_its_depth(shop, server):
     mended = threading.Event()
     server.on_call = lambda request, *_: request.model_name == "second" and mended.wait()
     try:
-        assert [shop.rank(**REQUEST).depth for _ in range(4)] == ["quick"] * 4
-        shop.await_log("the ranker lacks second")
+        # Only a request that buys the depth makes a call.
+        depths = set()
+        wait_for(lambda: depths.add(shop.rank(**REQUEST).depth) or "it gets no work" in shop.host_log(0))
+        assert depths == {"quick"}
     finally:
         mended.set()
     wait_for(lambda: shop.rank(**REQUEST).depth == "deep")

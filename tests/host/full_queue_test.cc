@@ -14,7 +14,7 @@ TEST_F(FullQueue, TheLeastValuableDepthGivesWayToABaseline) {
   item_us_ = {{"light", 1}, {"heavy", 1000}};
   Start(1, R"(scorers = { light.item_cost_us = 1, heavy.item_cost_us = 1000 }
               depths.base = { stages = [{ light = 10 }], quality = 1 }
-              depths.deep = { stages = [{ light = 10 }, { heavy = 10 }], quality = 2 })");
+              depths.deep = { stages = [{ light = 10 }, { heavy = 5 }], quality = 2 })");
   const auto cheap = [](uint64_t id) { return id % 2 == 0; };
   for (uint64_t id = 1; id <= 5000; ++id, RunFor(Duration(500)))
     Admit([&](wire::Work& work) { work.set_value(cheap(id) ? 1 : 1000); });
@@ -24,7 +24,8 @@ TEST_F(FullQueue, TheLeastValuableDepthGivesWayToABaseline) {
     cut += depth == "base" ? 1 : 0;
     ASSERT_TRUE(depth == "deep" || cheap(id)) << id << " " << depth;
   }
-  EXPECT_GT(cut, 500);
+  EXPECT_GT(cut, 300);
+  EXPECT_GT(scheduler_->size(), 4000);
 }
 
 TEST(Runs, AnAnswerIsForgottenWhenItIsDueThoughAnEarlierOneIsNot) {

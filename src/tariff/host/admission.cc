@@ -25,7 +25,10 @@ float Faded(float baseline_load, Duration idle) {
 std::shared_ptr<Job> LeastWorthDepth(std::span<const std::shared_ptr<Job>> jobs) {
   const std::shared_ptr<Job>* least = nullptr;
   for (const std::shared_ptr<Job>& job : jobs) {
-    if (job->has_baseline() && (least == nullptr || job->YieldLeft() <= (*least)->YieldLeft())) least = &job;
+    // One that has yet to be aimed may want the best depth of all.
+    const bool aimed = job->done() || job->Left() > Compute{};
+    if (job->has_baseline() && aimed && (least == nullptr || job->YieldLeft() <= (*least)->YieldLeft()))
+      least = &job;
   }
   return least != nullptr ? *least : nullptr;
 }

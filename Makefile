@@ -54,13 +54,15 @@ test-install: deb ## Install from the package and from a git URL, and run each o
 	@tools/install-kubernetes $(BUILD)/kubernetes
 	$(pytest) -m install
 
-test-upgrade: programs $(BUILD)-0.3.0/bin/tariff ## Upgrade a serving fleet of 0.3.0, built from the git history; wants 4 idle cores
+test-upgrade: programs $(BUILD)-0.3.0/bin/tariff $(BUILD)-0.4.0/bin/tariff ## Upgrade serving fleets of 0.3.0 and 0.4.0, built from the git history; wants 4 idle cores
 	$(pytest) -m upgrade
 
-$(BUILD)-0.3.0/bin/tariff: | packages
-	mkdir -p $(BUILD)-0.3.0/source && git archive e2b7e92 | tar -x -C $(BUILD)-0.3.0/source
-	cmake -S $(BUILD)-0.3.0/source -B $(BUILD)-0.3.0 -G Ninja -DTARIFF_TESTS=OFF
-	$(call compile,$(BUILD)-0.3.0) --target tariff
+COMMIT_0.3.0 = e2b7e92
+COMMIT_0.4.0 = 48069e48
+$(BUILD)-0.3.0/bin/tariff $(BUILD)-0.4.0/bin/tariff: $(BUILD)-%/bin/tariff: | packages
+	mkdir -p $(BUILD)-$*/source && git archive $(COMMIT_$*) | tar -x -C $(BUILD)-$*/source
+	cmake -S $(BUILD)-$*/source -B $(BUILD)-$* -G Ninja -DTARIFF_TESTS=OFF
+	$(call compile,$(BUILD)-$*) --target tariff
 
 test-asan test-tsan: test-%: $(BUILD)-%/build.ninja ## Run the C++ tests under the address and undefined, or the thread, sanitizer
 	$(call compile,$(BUILD)-$*)

@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "tariff/budget/apportion.h"
 #include "tariff/budget/giver.h"
 #include "tariff/budget/lender.h"
 #include "tariff/budget/spender.h"
@@ -446,6 +447,106 @@ TEST_F(LeaseRules, MalformedMessagesGiveNothingAway) {
   lease.set_until_us(std::numeric_limits<int64_t>::max());
   EXPECT_EQ(host_.OnSublease(now_, lease)->lanes, 0);
   EXPECT_LT(host_.until(), now_ + 2s);
+}
+
+class Apportioned : public LeaseRules {
+ protected:
+  // Each matcher has a host, and the planner aims as it does in a fleet.
+  void RunFor(Duration length) {
+    other_host_.MoveTo("b");
+    for (const Time end = now_ + length; now_ < end;) {
+      now_ += 50ms;
+      Beat(host_, a_);
+      Beat(other_host_, b_);
+      Report(a_, giver_);
+      Report(b_, giver_);
+      Apportion(now_, nullptr, {{RegionBudget{"east", &giver_}}});
+      Deliver(Grants(giver_));
+    }
+  }
+};
+
+TEST_F(Apportioned, ALeaseCoversItsBaselinesBeforeAnotherMatcherGetsDepth) {
+  a_.SetNeed(0.5);
+  b_.SetNeed(6);
+  RunFor(10s);
+  EXPECT_GE(b_.Pool(now_), kHeadroom * 6);
+  EXPECT_GE(a_.Pool(now_), kHeadroom * 0.5);
+}
+
+TEST_F(Apportioned, ACutFromAFarLooserCapLeavesMuchOfItInUseWithoutAnotherGrant) {
+  const auto tell_matchers = [&](double lanes) {
+    for (Lender* matcher : {&a_, &b_}) matcher->OnVersion(now_, {Cap{Version{1}, lanes, {}}}, kLongest);
+  };
+  giver_.OnVersion(now_, 5000, Listing({{"a", 0.5}, {"b", 0.5}}));
+  tell_matchers(5000);
+  a_.SetNeed(1);
+  b_.SetNeed(1);
+  RunFor(10s);
+  tell_matchers(kCap);
+  // Each host can spend 10 of its 16 lanes, and a fifth of the cap is kept free.
+  EXPECT_GE(b_.Pool(now_), 0.24 * kCap);
+  EXPECT_LE(a_.Pool(now_) + b_.Pool(now_), kCap);
+}
+
+TEST_F(LeaseRules, AMatcherThatClosesStrandsNothingAndLeavesASuccessorNoFloor) {
+  a_.Close(now_);
+  ASSERT_FALSE(a_.Closed(now_));
+  const Time began = now_;
+  while (!a_.Closed(now_)) Settle(50ms, kCap, kCap / 2);
+  EXPECT_LE(now_ - began, 300ms);
+  Lender successor = Matcher("a");
+  Beat(host_, successor);
+  EXPECT_NEAR(PoolOfB(giver_, 1s), kCap, 1e-6);
+  EXPECT_EQ(successor.Pool(now_ + 2s), 0);
+}
+
+TEST_F(LeaseRules, AMatcherThatClosesWithoutAPlannerLeavesItsFloorInEscrow) {
+  now_ += kSilence;
+  Beat(host_, a_);
+  a_.Close(now_);
+  EXPECT_TRUE(a_.Closed(now_));
+  Beat(host_, a_);
+  Lender successor = Matcher("a");
+  Beat(host_, successor);
+  EXPECT_NEAR(successor.Pool(now_ + 2s), kCap / 2, 1e-6);
+}
+
+TEST_F(LeaseRules, AHostThatStopsInOrderIsNotCountedOnceItsSubleaseHasEnded) {
+  host_.Finish();
+  EXPECT_TRUE(host_.Show(now_).value().escrows().empty());
+  Beat(host_, a_);
+  a_.Aim(now_, session_, 0, 0);
+  Report(a_, giver_);
+  EXPECT_NEAR(PoolOfB(giver_, 1s), kCap, 1e-6);
+}
+
+TEST_F(LeaseRules, AnOpeningFloorIsShownAsNoMoreThanALaneForEachLane) {
+  Lender opened = Matcher("c", Opening{1, now_});
+  now_ += 2s;
+  const wire::Terms held = opened.Holdings(now_).at(0).held();
+  EXPECT_DOUBLE_EQ(held.per_lane(), 1 / kCap);
+  EXPECT_DOUBLE_EQ(held.spread(), 1 / kCap);
+}
+
+TEST_F(LeaseRules, ASuccessorGoesOnMakingUpForAMissedCut) {
+  now_ += kHoldingPeriod;
+  Report(a_, giver_);
+  std::vector<wire::Grant> grants = Grants(giver_);
+  for (wire::Grant& grant : grants) {
+    grant.set_withheld(0.8);
+    grant.set_baselines_only(0.25);
+  }
+  Deliver(grants);
+  Beat(host_, a_);
+  Lender successor = Matcher("a");
+  for (int beat = 0; beat < 2; ++beat) {
+    now_ += 800ms;
+    Beat(host_, successor);
+  }
+  const wire::Sublease lease = successor.Lease(now_, session_, kSublease);
+  EXPECT_NEAR(lease.lanes(), 0.2 * kCap, 1e-6);
+  EXPECT_NEAR(lease.baselines_only(), 0.25, 1e-6);
 }
 
 }  // namespace

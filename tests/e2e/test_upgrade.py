@@ -1,4 +1,4 @@
-"""A fleet of release 0.3.0 is upgraded under load and a cap. Its callers keep their old client library."""
+"""A fleet of an earlier release is upgraded under load and a cap. Its callers keep their old client library."""
 
 import os
 import signal
@@ -15,7 +15,10 @@ from operating import ask, await_answers, await_status, failures, like
 
 pytestmark = pytest.mark.upgrade
 
-RELEASED = Path(os.environ.get("TARIFF_RELEASED_BIN_DIR", f"{BIN.parent}-0.3.0/bin")) / "tariff"
+RELEASES = {
+    "0.3.0": Path(os.environ.get("TARIFF_RELEASED_BIN_DIR", f"{BIN.parent}-0.3.0/bin")) / "tariff",
+    "0.4.0": Path(os.environ.get("TARIFF_PREVIOUS_BIN_DIR", f"{BIN.parent}-0.4.0/bin")) / "tariff",
+}
 # Half of the lanes. Any one region could spend more than its part.
 CAP_LANES = 6
 DEADLINE_US = 180_000
@@ -50,9 +53,10 @@ def await_full_spend(fleet):
 
 
 @pytest.fixture
-def fleet(tmp_path):
+def fleet(request, tmp_path):
     """Checks afterwards that no second passed the cap."""
-    with closing(Fleet(tmp_path, "fleet_budget = 0.5\n" + SMALL_FLEET, program=RELEASED)) as fleet:
+    released = RELEASES[getattr(request, "param", "0.3.0")]
+    with closing(Fleet(tmp_path, "fleet_budget = 0.5\n" + SMALL_FLEET, program=released)) as fleet:
         for number, host in enumerate(fleet.find("host")):
             host.stop(signal.SIGTERM)
             host.command += ["--ledger", tmp_path / f"ledger-{number}"]
@@ -110,6 +114,28 @@ def test_the_changelogs_steps_lose_no_request(fleet):
         await_status(fleet, lambda status: status["health"] == "SERVING", "a clean status")
     assert not failures(rows)
     assert not [row for row in rows if int(row["received_us"]) - int(row["sent_us"]) > DEADLINE_US]
+
+
+@pytest.mark.parametrize("fleet", RELEASES, indirect=True)
+def test_an_upgrade_keeps_a_drain_and_refuses_under_one_percent(fleet):
+    has_leases = fleet.program == RELEASES["0.4.0"]
+    drained = fleet.find("host", "west")[0]
+    with fleet.load() as rows:
+        await_full_spend(fleet)
+        fleet.tariff("drain", drained.name, "--force", "--wait")
+        upgrade_control(fleet)
+        for region in REGIONS:
+            nodes = serving_nodes(fleet, region)
+            for together in [[node] for node in nodes] if has_leases else [nodes]:
+                upgrade(fleet, together, wait=drained not in together)
+            await_answers([host for host in fleet.find("host", region) if host is not drained], 300)
+        await_full_spend(fleet)
+        ledger = drained.command[drained.command.index("--ledger") + 1]
+        before = len(list(calls(ledger)))
+        time.sleep(2)
+        assert len(list(calls(ledger))) == before
+    print(f"{len(failures(rows))} of {len(rows)} requests had no answer")
+    assert len(failures(rows)) < 0.01 * len(rows)
 
 
 @pytest.mark.parametrize(

@@ -81,5 +81,29 @@ TEST_F(Overruns, AreReportedOnceWithAllOtherLaneTime) {
   EXPECT_THAT(Overage(), testing::Pair(testing::Ge(205), 5));
 }
 
+TEST_F(Overruns, JustBeforeACutStopNoBaseline) {
+  for (int request = 0; request < 150; ++request) {
+    if (request == 135) overrun_ = FromMillis(20);
+    Admit();
+    RunFor(FromMillis(10));
+  }
+  RunFor(FromMillis(150));
+  scheduler_->lanes().SetAllowance(now_, 0.2);
+  const uint64_t next = Admit();
+  RunFor(FromMillis(400));
+  EXPECT_TRUE(outcomes_[next] == "base" || outcomes_[next] == "deep") << outcomes_[next];
+}
+
+TEST_F(Overruns, DepthLeavesWhatIsKeptForBaselines) {
+  scheduler_->lanes().SetAllowance(now_, 0.8);
+  scheduler_->lanes().KeepForBaselines(now_, 0.5);
+  for (int request = 0; request < 500; ++request) {
+    Admit();
+    RunFor(FromMillis(20));
+  }
+  const Scheduler::Totals& totals = scheduler_->totals();
+  EXPECT_LE(Seconds(totals.baseline_spend + totals.optional_spend), 1.02 * 0.4 * 10);
+}
+
 }  // namespace
 }  // namespace tariff

@@ -93,5 +93,37 @@ TEST(Crews, GetAllThatTheyCanSpendAndAStepIdlesNoMoreThanItMay) {
   }
 }
 
+TEST(Crews, EachPoolGetsItsBaselinesWithHeadroomWhateverThePlanWishes) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Random random(seed);
+    std::vector<CrewPool> pools(2 + random.Next() % 4);
+    std::vector<CrewHost> hosts;
+    std::vector<CrewNeed> needs;
+    double lanes = 3 * random.Uniform();
+    for (int pool = 0; pool < std::ssize(pools); ++pool) {
+      pools[pool] = {.wish = random.Next() % 4 == 0 ? 0 : 10 * random.Uniform(), .best = 0.5};
+      const size_t size = 1 + random.Next() % 12;
+      hosts.insert(hosts.end(), size, {.pool = pool, .most = 1, .fitness = Fitness::kFit});
+      needs.push_back({{pool, (0.01 + 0.7 * random.Uniform()) * static_cast<double>(size)}});
+      lanes += 1.3 * needs.back().front().lanes;
+    }
+    std::vector<double> got(pools.size());
+    for (size_t host = 0; const double share : FormCrews(lanes, hosts, pools, needs))
+      got[hosts[host++].pool] += share;
+    EXPECT_LE(Sum(got), lanes + 1e-6);
+    for (size_t pool = 0; pool < pools.size(); ++pool)
+      EXPECT_GE(got[pool], 1.299 * needs[pool].front().lanes) << "seed " << seed;
+  }
+}
+
+TEST(Crews, AProductThatAnyPoolCanServeLeavesThePlansDivisionAlone) {
+  std::vector<CrewHost> hosts = Fit(3);
+  hosts[1].pool = 1;
+  hosts[2].pool = 2;
+  const std::vector<CrewPool> pools{{3, 1, 1}, {1, 1, 1}, {0, 1, 1}};
+  const std::vector<CrewNeed> needs{{{0, 0.5}, {1, 1}, {2, 2}}};
+  EXPECT_THAT(FormCrews(1, hosts, pools, needs), Pointwise(DoubleNear(1e-6), {0.75, 0.25, 0.0}));
+}
+
 }  // namespace
 }  // namespace tariff

@@ -82,11 +82,18 @@ double PartAfterALoss(std::span<const Claim> regions, size_t own) {
   return regions[own].most > 0 ? regions[own].most / (all - largest) : 0;
 }
 
+// Floors that cannot move yet come first, if `above_floors`, then baselines, and then depth.
 std::vector<double> DivideAmong(double pool, std::span<const Giver::Bidder> bidders, bool above_floors) {
   std::vector<Claim> claims;
   claims.reserve(bidders.size());
-  for (const Giver::Bidder& bidder : bidders)
-    claims.push_back({bidder.most, above_floors ? bidder.floor : 0, bidder.most});
+  for (const Giver::Bidder& bidder : bidders) {
+    const double held = above_floors ? bidder.floor : 0;
+    claims.push_back({bidder.need, held, std::min(std::max(held, kFloorMargin * bidder.need), bidder.most)});
+  }
+  for (size_t m = 0; const double least : Divide(pool, claims)) {
+    claims[m] = {bidders[m].most, least, bidders[m].most};
+    ++m;
+  }
   return Divide(pool, claims);
 }
 
@@ -105,16 +112,22 @@ void Apportion(Time now, Giver* fleet, std::span<const RegionBudget> regions) {
         claims.emplace_back(demands.emplace_back(DemandOf(now, region, fleet, of_fleet)).claim);
     need += demands.back().need;
     waiting += demands.back().waiting;
-    pool += claim.most;
+    // Floors that wait take nothing from the others, as far as the cap has room for both.
+    if (region.giver != nullptr)
+      pool += std::min(claim.most + demands.back().waiting, Pool(now, *region.giver));
   }
   if (fleet != nullptr) pool = Pool(now, *fleet);
   WeighTheUnplanned(claims);
   // Those hosts may return when no planner runs, so only baselines take their floors.
   waiting = Within(pool - kHeadroom * need, waiting);
+  // A cap with no room for depth goes by the plan alone, which knows where baselines cost least.
+  const double covered = kHeadroom * need <= pool ? kHeadroom : 0;
   // A lease stays above the floor that is held, and a floor heads for its place in the division without such
   // limits.
+  for (size_t r = 0; r < claims.size(); ++r)
+    claims[r].least = std::max(claims[r].least, covered * demands[r].need);
   const std::vector<double> leased = Divide(pool - waiting, claims);
-  for (Claim& claim : claims) claim.least = 0;
+  for (size_t r = 0; r < claims.size(); ++r) claims[r].least = covered * demands[r].need;
   const std::vector<double> settled = Divide(pool, claims);
   const double all_settled = std::accumulate(settled.begin(), settled.end(), 0.0);
 

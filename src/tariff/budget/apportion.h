@@ -22,9 +22,9 @@ struct RegionBudget {
   double wish = 1;
 };
 
-// Aims every live matcher's lease and floor. What silent matchers may be spending is left out. The rest goes
-// to regions by their wishes, and within each to matchers by what their hosts could spend. `fleet` is null if
-// the fleet's budget is not divided.
+// Aims every live matcher's lease and floor. What silent matchers may be spending is left out. Baselines come
+// next. The rest goes to regions by their wishes, and within each to matchers by what their hosts could
+// spend. `fleet` is null if the fleet's budget is not divided.
 void Apportion(Time now, Giver* fleet, std::span<const RegionBudget> regions);
 
 struct OpeningClaim {

@@ -10,6 +10,8 @@ namespace {
 constexpr double kStoredMargin = 1.15;
 // A matcher can lose a host or two of twenty, and need no planner to go on lending all that it has.
 constexpr double kSpreadMargin = 1.1;
+// Stretched shares leave the rest of a loose cap free, so that a new matcher waits for no other.
+constexpr double kMostStretched = 0.8;
 
 }  // namespace
 
@@ -59,7 +61,17 @@ Giver::Giver(Time now, Office office, wire::CapId cap, double lanes, const wire:
     account.lease.Add(now, 1, office_.since + NoShorter(kLeaseTerm));
     account.floor.Add(now, entry.floor(), now + NoShorter(kFloorTerm));
   }
+  filled_.Add(now, 1, now + kElection);
   OnVersion(now, lanes, floors);
+}
+
+void Giver::Stretch(Time now) {
+  double hosts = 0;
+  for (const auto& [matcher, account] : accounts_)
+    hosts += account.Live(now) ? account.lanes + account.waiting : 0;
+  const double room = kMostStretched * (lanes_ - Withheld(now));
+  filled_.Add(now, hosts > 0 && hosts < room ? hosts / room : 1, now + kElection);
+  stretch_ = 1 / filled_.At(now);
 }
 
 Giver::Account& Giver::Open(const std::string& matcher) {
@@ -92,6 +104,7 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
     const auto& [matcher, account] = named;
     return !listed.contains(matcher) && (account.entry || now > account.echo.heard_at + kLeaseTerm);
   });
+  Stretch(now);
 }
 
 void Giver::KeepTo(std::span<const wire::Floors* const> earlier) {
@@ -173,8 +186,10 @@ std::vector<Giver::Bidder> Giver::Bidders(Time now) const {
   for (const auto& [matcher, account] : accounts_) {
     if (!account.Live(now)) continue;
     const double most = Within(account.last.most(), account.lanes + account.waiting);
+    const double reach = stretch_ > 1 ? account.lanes : HUGE_VAL;
+    const auto in_lanes = [&](double share) { return std::min(share * lanes_ / stretch_, reach); };
     bidders.push_back({matcher, account.region, Within(account.last.need(), account.lanes + account.waiting),
-                       most, account.floor.At(now) * lanes_, account.Count(now) * lanes_});
+                       most, in_lanes(account.floor.At(now)), in_lanes(account.Count(now))});
   }
   return bidders;
 }
@@ -240,20 +255,20 @@ bool Giver::AwaitsEntry(Time now) const {
 void Giver::Aim(const std::string& matcher, double lease, double floor) {
   const auto account = accounts_.find(matcher);
   if (account == accounts_.end()) return;
-  account->second.aimed_lease = Within(lease / lanes_, 1);
-  account->second.aimed_floor = Within(floor / lanes_, account->second.aimed_lease);
-  account->second.aimed_spread = Within(
-      kSpreadMargin * account->second.aimed_lease / account->second.last.fit_lanes(), Within(1 / lanes_, 1));
+  account->second.aimed_lease = Within(stretch_ * lease / lanes_, 1);
+  account->second.aimed_floor = Within(stretch_ * floor / lanes_, account->second.aimed_lease);
+  account->second.aimed_spread =
+      Within(kSpreadMargin * account->second.aimed_lease / account->second.last.fit_lanes(), PerLane());
 }
 
 std::optional<wire::Terms> Giver::Fit(Time now, const Account& account, double room) const {
-  if (!account.Live(now) || !account.stored) return std::nullopt;
+  if (!account.Live(now) || !account.stored || account.last.closed()) return std::nullopt;
   // The next planner would look for it in another region's roll.
   if (!rolls_.empty() && account.listed_region != account.region) return std::nullopt;
   wire::Terms terms;
   terms.set_lease(Within(account.aimed_lease, std::max(room, 0.0)));
   terms.set_floor(std::min({account.aimed_floor, terms.lease(), *account.stored}));
-  terms.set_per_lane(Within(1 / lanes_, 1));
+  terms.set_per_lane(PerLane());
   terms.set_spread(account.aimed_spread);
   const double bound = account.complete ? std::max(account.per_lane.At(now), terms.per_lane()) *
                                               (account.lanes + account.waiting)
@@ -266,8 +281,8 @@ std::optional<wire::Terms> Giver::Fit(Time now, const Account& account, double r
 }
 
 wire::Terms Giver::Renewal(Time now, const Account& account, bool keep) const {
-  // The next planner would not know of it.
-  if (!account.stored) return {};
+  // The next planner would not know of one that is not stored.
+  if (!account.stored || account.last.closed()) return {};
   const double least = keep || !account.Live(now) ? 1 : 0;
   const wire::Terms& held = account.last.held();
   wire::Terms terms;
@@ -279,8 +294,8 @@ wire::Terms Giver::Renewal(Time now, const Account& account, bool keep) const {
 }
 
 // That takes nothing from their baselines. They keep their shares, which they may need when no planner runs.
-double Giver::MakeUp(Time now, bool stuck) const {
-  if (SumSilent(now, {}).beyond <= 0) return 0;
+Giver::Withholding Giver::MakeUp(Time now, bool stuck) const {
+  if (SumSilent(now, {}).beyond <= 0) return {};
   double need = 0;
   double shares = 0;
   for (const auto& [matcher, account] : accounts_) {
@@ -288,7 +303,9 @@ double Giver::MakeUp(Time now, bool stuck) const {
     need += Within(account.last.need(), account.lanes + account.waiting);
     shares += stuck ? account.Count(now) : account.aimed_lease;
   }
-  return Within(1 - std::max(lanes_ - Stranded(now), kHeadroom * need) / (shares * lanes_), 1);
+  const double left = std::max(0.0, lanes_ - Stranded(now));
+  const double allowed = std::min(shares * lanes_, std::max(left, kHeadroom * need));
+  return {Within(1 - allowed / (shares * lanes_), 1), Within(1 - left / allowed, 1)};
 }
 
 std::vector<wire::Grant> Giver::Grants(Time now) {
@@ -300,13 +317,14 @@ std::vector<wire::Grant> Giver::Grants(Time now) {
   double free = 1 - counts.live - counts.silent;
   // What is taken then cannot be given back.
   const bool stuck = recovering || counts.silent >= 1;
-  const double withheld = MakeUp(now, stuck);
+  const Withholding withheld = MakeUp(now, stuck);
   const auto differ = [](double a, double b) { return std::abs(a - b) > kWorthSending * std::max(a, b); };
   for (auto& named : accounts_) {
     Account& account = named.second;
     const auto moves = [&](double lease, double spread) {
       return differ(lease, account.granted.lease()) || differ(spread, account.granted.spread()) ||
-             differ(1 - withheld, 1 - account.withheld);
+             differ(1 - withheld.wholly, 1 - account.withheld.wholly) ||
+             differ(1 - withheld.from_depth, 1 - account.withheld.from_depth);
     };
     if (account.answered &&
         (!account.Live(now) || (account.admitted && !moves(account.aimed_lease, account.aimed_spread))))
@@ -324,6 +342,7 @@ std::vector<wire::Grant> Giver::Grants(Time now) {
     free -= account.Count(now) - before;
     of_region += account.Count(now) - before;
   }
+  Stretch(now);
   return grants;
 }
 
@@ -356,7 +375,9 @@ wire::Grant Giver::Give(Time now, Account& account, wire::Terms terms, bool admi
   *grant.mutable_terms() = terms;
   grant.set_lease_until_us(account.echo.Translate(lease_until));
   grant.set_floor_until_us(account.echo.Translate(floor_until));
-  grant.set_withheld(account.withheld);
+  grant.set_withheld(account.withheld.wholly);
+  grant.set_baselines_only(account.withheld.from_depth);
+  grant.set_answers(account.last.number());
   if (admits) grant.set_admits(account.last.number());
   return grant;
 }

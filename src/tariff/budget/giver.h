@@ -91,6 +91,12 @@ class Giver {
     uint32_t lanes = 0;
     uint64_t serial = 0;
   };
+  // What live matchers leave unspent: a part of their shares, and a part of the rest unless baselines need
+  // it.
+  struct Withholding {
+    double wholly = 0;
+    double from_depth = 0;
+  };
   struct Account {
     // Each is at least what the matcher, its hosts or its successor can hold.
     Outstanding lease;
@@ -141,7 +147,7 @@ class Giver {
     double aimed_spread = 0;
     // What it was last sent.
     wire::Terms granted;
-    double withheld = 0;
+    Withholding withheld;
     bool admitted = false;
 
     bool Live(Time now) const { return now < acknowledged_at + kSilence; }
@@ -183,14 +189,21 @@ class Giver {
   std::optional<wire::Terms> Fit(Time now, const Account& account, double room) const;
   // What it holds, lowered towards its aim unless it is to `keep` that.
   wire::Terms Renewal(Time now, const Account& account, bool keep) const;
-  // The part of their shares that live matchers are to leave unspent.
-  double MakeUp(Time now, bool stuck) const;
+  // The share that stands for one lane in new grants.
+  double PerLane() const { return Within(stretch_ / lanes_, 1); }
+  void Stretch(Time now);
+  Withholding MakeUp(Time now, bool stuck) const;
   wire::Grant Give(Time now, Account& account, wire::Terms terms, bool admits);
 
   Office office_;
   wire::CapId cap_;
   Time opened_at_;
   double lanes_ = 0;
+  // Under a cap that its hosts cannot fill, shares are this many times larger than their lanes call for. A
+  // cut scales all shares, and would otherwise leave the hosts next to nothing. It goes by how full the cap
+  // has been.
+  double stretch_ = 1;
+  Outstanding filled_;
   Time read_at_ = kLongAgo;
   uint64_t serial_ = 0;
   std::map<std::string, Account> accounts_;

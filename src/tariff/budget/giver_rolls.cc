@@ -14,7 +14,7 @@ bool Giver::ProposeRolls(Time now) {
     if (account.region.empty()) continue;
     Roll& roll = rolls[account.region];
     if (account.Live(now)) raises[account.region] += account.aimed_lease - account.Count(now);
-    roll.per_lane = std::max({roll.per_lane, account.per_lane.At(now), Within(1 / lanes_, 1)});
+    roll.per_lane = std::max({roll.per_lane, account.per_lane.At(now), PerLane()});
     roll.spread =
         std::max({roll.spread, account.spread.At(now), account.Live(now) ? account.aimed_spread : 0});
     if (!account.complete) roll.hosts.reset();
@@ -51,8 +51,7 @@ std::optional<Roll> Giver::Rolled(const Account& account) const {
     if (found == rolls.end()) continue;
     const Roll& roll = found->second;
     const auto is_missing = [&](uint64_t id) { return !roll.hosts->contains(HostOf(id)); };
-    if (roll.per_lane < Within(1 / lanes_, 1) ||
-        (roll.hosts && std::ranges::any_of(account.last.sessions(), is_missing)))
+    if (roll.per_lane < PerLane() || (roll.hosts && std::ranges::any_of(account.last.sessions(), is_missing)))
       return std::nullopt;
     least.share = std::min(least.share, roll.share);
     least.spread = std::min(least.spread, roll.spread);

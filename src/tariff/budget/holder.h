@@ -22,7 +22,8 @@ struct Opening {
 // the last sublease so far ends.
 class Holder {
  public:
-  Holder(Version since, std::optional<Opening> opening);
+  // `lanes` is the cap.
+  Holder(Version since, double lanes, std::optional<Opening> opening);
 
   Version since() const { return since_; }
   uint64_t epoch() const { return taken_.first; }
@@ -36,6 +37,8 @@ class Holder {
   }
   // The most that it should spend, while it makes up for a cut that others have missed.
   double ceiling() const { return ceiling_; }
+  // Only baselines may take it past this.
+  double depth_ceiling() const { return depth_ceiling_; }
   // The next time after `at` at which Share falls.
   Time NextFall(Time at) const;
   // The next time at which its holding will show less.
@@ -52,6 +55,9 @@ class Holder {
   // `started` is when this process did.
   bool OnEscrow(Time now, const wire::Escrow& escrow, Time started, Time leased_until);
 
+  // Gives up all that it holds, and takes no more.
+  void Close(Time now, Time leased_until);
+
   // Fills in the last grant, and what is held apart from escrows.
   void Show(Time now, wire::Holding& holding) const;
   void Deposit(const Echo& host, wire::Escrow& escrow) const;
@@ -67,10 +73,12 @@ class Holder {
   Version since_;
   bool opened_ = false;
   bool adopted_ = false;
+  bool closed_ = false;
   Order taken_;
   Time granted_at_ = kLongAgo;
   wire::Terms terms_;
   double ceiling_ = 1;
+  double depth_ceiling_ = 1;
   Time lease_until_ = kLongAgo;
   Time floor_until_ = kLongAgo;
   // Earlier terms that subleases or escrows may still rest on.

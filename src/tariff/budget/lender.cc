@@ -1,6 +1,7 @@
 #include "tariff/budget/lender.h"
 
 #include <limits>
+#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -37,7 +38,9 @@ void Lender::OnVersion(Time now, const Caps& caps, Duration longest) {
     }
     scope.lanes = cap->lanes;
     if (scope.holder && scope.holder->since() == cap->since) continue;
-    scope.holder.emplace(cap->since, cap->opening);
+    scope.holder.emplace(cap->since, cap->lanes, cap->opening);
+    scope.closing = {};
+    if (closes_by_ != kNever) scope.holder->Close(now, leased_until_);
     for (auto& [id, session] : sessions_) {
       session.admitted[s] = scope.holder->AdmitsAll();
       session.escrowed[s].Clear();
@@ -115,6 +118,7 @@ Time Lender::LeasedUntil(uint64_t session) const {
 
 // Without a planner, a session that was forgotten could not be admitted again.
 Time Lender::EndOf(Time now, const Session& session) const {
+  if (session.last && session.most == 0) return session.until;
   for (size_t s = 0; s < kScopes; ++s) {
     const std::optional<Holder>& holder = scopes_[s].holder;
     if (holder && session.admitted[s] && !holder->Connected(now) && !holder->AdmitsAll()) return kNever;
@@ -153,6 +157,13 @@ void Lender::Update(Time now) {
   for (const auto& [id, session] : sessions_)
     claims.push_back({session.weight, 0, Within(session.most, Reach(now, session))});
   const std::vector<double> aims = Divide(std::min(pool, ceiling_), claims);
+  const double lent = std::reduce(aims.begin(), aims.end());
+  baselines_only_ = 0;
+  for (const Scope& scope : scopes_) {
+    if (scope.holder && scope.holder->depth_ceiling() < 1)
+      baselines_only_ =
+          std::max(baselines_only_, Within(1 - scope.holder->depth_ceiling() * scope.lanes / lent, 1));
+  }
 
   update_at_ = now < opens_at() ? opens_at() : kNever;
   for (const Scope& scope : scopes_) {
@@ -211,6 +222,7 @@ wire::Sublease Lender::Lease(Time now, uint64_t session, Duration length) {
   lease.set_region_cap(static_cast<float>(scopes_[0].lanes));
   lease.set_fleet_cap(static_cast<float>(scopes_[1].lanes));
   lease.set_rise(host.rise);
+  lease.set_baselines_only(static_cast<float>(baselines_only_));
   lease.set_least(std::min(host.part, host.lanes - host.shortfall.At(now)));
   return lease;
 }
@@ -225,8 +237,14 @@ void Lender::OnEnded(Time now, const wire::Session& message) {
 void Lender::OnSession(Time now, const wire::Session& message) {
   OnEnded(now, message);
   Update(now);
+  if (message.last() && !sessions_.contains(message.id())) return;
   const auto [known, added] = sessions_.try_emplace(message.id());
   Session& session = known->second;
+  if (message.last() && !std::exchange(session.last, true)) {
+    for (Outstanding& escrowed : session.escrowed) escrowed.Clear();
+    session.deposited = {};
+    update_at_ = now;
+  }
   if (added) {
     session.lanes = message.lanes();
     session.listed_in = holdings_ + 1;
@@ -277,7 +295,7 @@ wire::Deposit Lender::Deposit(Time now, uint64_t session) {
   deposit.set_number(Random::Mix(identity_.process) + ++deposits_);
   deposit.set_until_us(host.echo.Translate(host.deposit_until));
   for (size_t s = 0; s < kScopes; ++s) {
-    if (!scopes_[s].holder || !host.admitted[s]) continue;
+    if (!scopes_[s].holder || !host.admitted[s] || host.last) continue;
     wire::Escrow& escrow = *deposit.add_escrows();
     *escrow.mutable_cap() = IdOf(s);
     scopes_[s].holder->Deposit(host.echo, escrow);
@@ -315,6 +333,11 @@ void Lender::OnGrant(Time now, const wire::Grant& grant) {
   const double before = holder.Share(now);
   if (!holder.OnGrant(now, grant, leased_until_)) return;
   scopes_[*s].admits = grant.has_admits();
+  if (closes_by_ != kNever && grant.answers() >= closed_in_ &&
+      !std::exchange(scopes_[*s].closing.known, true))
+    holdings_at_ = now;
+  scopes_[*s].closing.done =
+      scopes_[*s].closing.emptied_in && grant.answers() >= *scopes_[*s].closing.emptied_in;
   for (auto& [id, session] : sessions_)
     session.admitted[*s] |= grant.has_admits() && session.listed_in <= grant.admits();
   if (grant.epoch() > epoch_) std::tie(epoch_, sought_until_) = std::pair(grant.epoch(), now + kLeaseTerm);
@@ -324,6 +347,26 @@ void Lender::OnGrant(Time now, const wire::Grant& grant) {
     holdings_at_ = std::min(holdings_at_, std::max(now, leased_until_));
   update_at_ = now;
   Update(now);
+}
+
+// Without a planner, nobody else could be given the floor, so it stays in escrow for a successor.
+void Lender::Close(Time now) {
+  if (closes_by_ != kNever) return;
+  closes_by_ = now;
+  closed_in_ = holdings_ + 1;
+  for (Scope& scope : scopes_) {
+    scope.closing.done = !scope.holder || !(scope.holder->Connected(now) || scope.holder->AdmitsAll());
+    if (scope.closing.done) continue;
+    scope.holder->Close(now, leased_until_);
+    // Escrows at hosts that have crashed must run out first, and so must a predecessor's.
+    closes_by_ = std::max(now + kShortEscrowTerm, started_ + NoShorter(kEscrowTerm)) + kSilence;
+  }
+  update_at_ = holdings_at_ = now;
+}
+
+bool Lender::Closed(Time now) const {
+  return now >= closes_by_ ||
+         std::ranges::all_of(scopes_, [](const Scope& scope) { return !scope.holder || scope.closing.done; });
 }
 
 wire::Holding Lender::Show(Time now, size_t scope) const {
@@ -338,6 +381,7 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
   holding.set_young(!scopes_[scope].holder->opened() && now < started_ + NoShorter(kEscrowTerm));
   holding.set_cap_lanes(scopes_[scope].lanes);
   holding.set_need(need_);
+  holding.set_closed(closes_by_ != kNever);
   double silent_floor = 0;
   double silent_lanes = 0;
   for (const auto& [id, session] : sessions_) {
@@ -358,6 +402,7 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
   // Nobody else can have that floor yet, and those hosts may return when no planner runs.
   holding.set_most(
       std::max(holding.most(), std::min(silent_floor * scopes_[scope].lanes, holding.most() + silent_lanes)));
+  if (holding.closed()) holding.clear_most();
   return holding;
 }
 
@@ -369,7 +414,12 @@ std::vector<wire::Holding> Lender::Holdings(Time now) {
   holdings_at_ = now + kHoldingPeriod;
   for (size_t s = 0; s < kScopes; ++s) {
     if (!scopes_[s].holder) continue;
-    holdings.push_back(Show(now, s));
+    const wire::Holding& shown = holdings.emplace_back(Show(now, s));
+    const bool empty = shown.closed() && shown.held().lease() + shown.held().floor() == 0 &&
+                       (!shown.young() || leased_until_ == kLongAgo);
+    // The planner still counts any grant that it sent before it knew.
+    if (empty && scopes_[s].closing.known && !scopes_[s].closing.emptied_in)
+      scopes_[s].closing.emptied_in = holdings_;
     holdings_at_ = std::min(holdings_at_, scopes_[s].holder->NextRelease(now));
   }
   return holdings;

@@ -58,6 +58,10 @@ class Lender {
   // What is due to be sent to the planner.
   std::vector<wire::Holding> Holdings(Time now);
   void OnGrant(Time now, const wire::Grant& grant);
+  // Rule 13. It will lend no more. It is closed once the planner knows that it holds nothing, or cannot be
+  // told.
+  void Close(Time now);
+  bool Closed(Time now) const;
 
   void OnSession(Time now, const wire::Session& message);
   // What the host is to keep in escrow.
@@ -94,14 +98,25 @@ class Lender {
   // The region's, and the fleet's.
   static constexpr size_t kScopes = 2;
 
+  // The steps of a close, in order.
+  struct Closing {
+    // The planner has stopped granting.
+    bool known = false;
+    // The first holding after that which showed nothing.
+    std::optional<uint64_t> emptied_in;
+    bool done = false;
+  };
   struct Scope {
     std::optional<Holder> holder;
     double lanes = 0;
     bool admits = false;
+    Closing closing;
   };
   struct Session {
     uint32_t lanes = 0;
     Time heard_at = kLongAgo;
+    // Its host is stopping.
+    bool last = false;
     // Rule 12. Its host was still in the session so lately that it counts until then.
     Time present_until = kLongAgo;
     // The end of its next deposit, and of any that it may keep.
@@ -160,6 +175,11 @@ class Lender {
   std::map<uint64_t, Session> sessions_;
   double ceiling_ = std::numeric_limits<double>::infinity();
   double need_ = 0;
+  // The part of each sublease that only baselines may spend.
+  double baselines_only_ = 0;
+  // When it stops waiting for the planner, and the first holding that said it was closed.
+  Time closes_by_ = kNever;
+  uint64_t closed_in_ = 0;
   // The hosts that answer cannot spend the pool, so it waits longer for those that are silent.
   bool short_handed_ = false;
   uint64_t holdings_ = 0;

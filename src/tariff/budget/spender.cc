@@ -33,7 +33,8 @@ std::optional<wire::Session> Spender::Show(Time now) {
   message.set_deposit(deposit_.number());
   message.set_epoch(epoch_);
   message.mutable_ended()->Add(ended_.begin(), ended_.end());
-  if (now >= FromStamp(deposit_.until_us())) return message;
+  message.set_last(last_);
+  if (last_ || now >= FromStamp(deposit_.until_us())) return message;
   for (const wire::Escrow& kept : deposit_.escrows()) {
     wire::Escrow& shown = *message.add_escrows() = kept;
     shown.set_floor_left_us(NoLonger(FromStamp(kept.floor_until_us()) - now).count());

@@ -29,7 +29,11 @@ class Spender {
 
   // Takes no more subleases from its present matcher, unless that has the same name. The new session begins
   // when the last of them ends. An empty name only ends the session.
-  void MoveTo(const std::string& matcher) { wanted_ = matcher; }
+  void MoveTo(const std::string& matcher) {
+    if (!last_) wanted_ = matcher;
+  }
+  // Rule 13. The host is stopping, so it gives up its escrow and stays with its present matcher.
+  void Finish() { last_ = true; }
   const std::string& matcher() const { return wanted_; }
   // The message for matcher(). There is none before until(), if the host has moved. The matcher that it left
   // should get the first one too.
@@ -51,6 +55,7 @@ class Spender {
   std::vector<wire::EndedSession> ended_;
   wire::Deposit deposit_;
   uint64_t epoch_ = 0;
+  bool last_ = false;
 
   double lanes_ = 0;
   Time until_ = kLongAgo;

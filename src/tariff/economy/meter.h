@@ -43,6 +43,8 @@ class WindowMeter {
   void Record(Time start, Duration took, Duration later = {});
   // In the trailing window.
   Duration Spent(Time now) const;
+  // In microseconds, during the window that ends at `end`.
+  double Accrued(Time end) const;
 
   // When a run of `length` from `start` would be over and paid for, and the longest for which that is `by`.
   Time PaidAt(Time start, Duration length) const;
@@ -73,8 +75,6 @@ class WindowMeter {
   };
 
   void Forget(Time now);
-  // In microseconds, during the window that ends at `end`.
-  double Accrued(Time end) const;
   // Room is linear between corners. Visits each with the one before it, until `visit` returns false.
   template <class Visit>
   void Walk(Time now, double limit, Visit visit);

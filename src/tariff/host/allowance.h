@@ -16,6 +16,8 @@ class Allowance {
   virtual bool Adopt(Time now, const Snapshot& snapshot) = 0;
   // The host is to be fed by the matcher of that name, or by none.
   virtual void MoveTo(Time now, const std::string& matcher) = 0;
+  // The host is stopping in order.
+  virtual void Finish(Time now) = 0;
   // False if the host could spend nothing under that matcher's version.
   virtual bool CanBeFedBy(const Peer& matcher) const = 0;
 

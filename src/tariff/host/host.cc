@@ -103,6 +103,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   bool Serving() const override { return serving_; }
   void Drain(Time now) override {
     drained_at_ = std::min(drained_at_, now + kDrainNotice);
+    allowance_->Finish(now);
     serving_ ? Announce(now) : SendBeats(now);
   }
   bool Drained() const override { return notice_given_ && scheduler_.size() == 0; }

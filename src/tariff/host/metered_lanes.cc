@@ -65,7 +65,11 @@ void MeteredLanes::Open(Time opens_at) {
 }
 
 void MeteredLanes::SetAllowance(Time now, double allowance) {
-  if (allowance < allowance_) Preempt(now, count(), kLongAgo);
+  if (allowance < allowance_) {
+    Preempt(now, count(), kLongAgo);
+    fell_from_ = std::max(allowance_, now < fell_at_ + kWindow ? fell_from_ : 0);
+    fell_at_ = now;
+  }
   if (std::exchange(allowance_, allowance) != allowance) changed_at_ = now;
   for (int lane = 0; lane < count(); ++lane) {
     State& state = states_[lane];
@@ -98,6 +102,11 @@ void MeteredLanes::Repace(Time now) {
 void MeteredLanes::Save(Time now, double share) {
   const double unsaved = std::max(1 - share, kLeastUnsaved);
   if (std::exchange(unsaved_, unsaved) != unsaved) Repace(now);
+}
+
+void MeteredLanes::KeepForBaselines(Time now, double share) {
+  const double for_depth = std::max(1 - share, kLeastUnsaved);
+  if (std::exchange(for_depth_, for_depth) != for_depth) Repace(now);
 }
 
 bool MeteredLanes::HasRoom(Time now, Duration length) {
@@ -246,6 +255,16 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
   return {lane, start, items, limit, bound};
 }
 
+Duration MeteredLanes::Allowed(Time now) const {
+  double accrued_us = 0;
+  for (const State& state : states_) accrued_us += state.window.Accrued(now);
+  // A lane takes up a fall only when its call ends, which a hung one never does.
+  const Duration whole = Times(kWindow, allowance_ * count());
+  return std::clamp(FromMillis(1e-3 * accrued_us), whole,
+                    whole + Times(std::max(fell_at_ + kWindow - now, Duration::zero()),
+                                  std::max(0.0, fell_from_ - allowance_) * count()));
+}
+
 std::optional<Duration> MeteredLanes::RoomAfterOverrun(Time now) const {
   Duration overrun = now - overran_at_ < kOverrunRepeats ? overran_by_ : Duration::zero();
   if (now > first_limit_) overrun = std::max(overrun, now - first_limit_);
@@ -258,13 +277,13 @@ std::optional<Duration> MeteredLanes::RoomAfterOverrun(Time now) const {
     if (state.running)
       spent += std::clamp(now - state.running->start + again, state.running->expected, kWindow);
   }
-  return Times(kWindow, kWindowLimit * allowance_ * count()) - spent;
+  return Times(Allowed(now), kWindowLimit) - spent;
 }
 
 bool MeteredLanes::Overspent(Time now) const {
   Duration spent{};
   for (const State& state : states_) spent += state.window.Spent(now);
-  return spent > Times(kWindow, kPromisedLimit * allowance_ * count());
+  return spent > Times(Allowed(now), kPromisedLimit);
 }
 
 int MeteredLanes::Width(Time now) const {

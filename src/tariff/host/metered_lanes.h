@@ -101,6 +101,8 @@ class MeteredLanes {
   // Optional work is to leave this share of the allowance unspent, so that the windows come to have room for
   // a long item. Baselines may still have it all.
   void Save(Time now, double share);
+  // The same, while its matcher makes up for a cut that others have missed.
+  void KeepForBaselines(Time now, double share);
   // Whether some lane's meter could grant a run of this length now, and a lease cover it.
   bool HasRoom(Time now, Duration length);
   // Keeps room in the whole host's windows for a run of `length`, until the job has tried the scorer or
@@ -111,7 +113,7 @@ class MeteredLanes {
   double allowance() const { return allowance_; }
   const Headroom& headroom() const { return headroom_; }
   // The part of the allowance that optional work may use.
-  double paced() const { return allowance_ * headroom_.paced() * unsaved_; }
+  double paced() const { return allowance_ * headroom_.paced() * std::min(unsaved_, for_depth_); }
   // When the first allowance leaves room.
   Time usable_from() const { return usable_from_; }
   int count() const { return static_cast<int>(states_.size()); }
@@ -218,6 +220,8 @@ class MeteredLanes {
   Duration RoomForBound(Time now, const State& state, const Wish& wish, Duration run);
   // The most items that the lane's window could hold in their worst case, unless baselines need more.
   Duration ItemsAtWorst(Time now, State& state, const Wish& wish);
+  // The lane time that the last window was allowed. After a cut, that is more than a window will be.
+  Duration Allowed(Time now) const;
   // The room that the lanes' windows together have for a call, if one has overrun and this one may too.
   std::optional<Duration> RoomAfterOverrun(Time now) const;
   // The same, only while a lane hangs. Until then it comes back in a moment, and is worth waiting for.
@@ -238,6 +242,7 @@ class MeteredLanes {
   std::vector<State> states_;
   double allowance_ = 0;
   double unsaved_ = 1;
+  double for_depth_ = 1;
   struct {
     std::weak_ptr<const Job> job;
     int scorer = 0;
@@ -249,6 +254,9 @@ class MeteredLanes {
   BoundRoom bound_room_;
   SlowSpell slow_spell_;
   Time changed_at_;
+  // When the allowance last fell, and no less than it was in the window before that.
+  Time fell_at_ = kLongAgo;
+  double fell_from_ = 0;
   Time lapse_ = kLongAgo;
   Time wish_ = kLongAgo;
   // Each lane is in one of these two. Both are in the order of the lanes.

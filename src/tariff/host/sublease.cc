@@ -30,6 +30,10 @@ class Sublease final : public Allowance {
 
   bool Adopt(Time now, const Snapshot& snapshot) override;
   void MoveTo(Time now, const std::string& matcher) override;
+  void Finish(Time now) override {
+    spender_.Finish();
+    if (capped()) Show(now, {});
+  }
   bool CanBeFedBy(const Peer& matcher) const override { return matcher.offered >= capped_since_; }
   bool OnMessage(Time now, Peer& matcher, const wire::Message& message) override {
     if (message.beat().has_deposit()) {
@@ -130,6 +134,7 @@ bool Sublease::Adopt(Time now, const Snapshot& snapshot) {
   stated_part_ = std::min(stated_lanes / lanes().count(), 1.0);
   // Baselines may overdraw any host outside overload, while budget is stranded under any region's cap.
   lanes().KeepDebts(capped() || !snapshot.state().caps().empty());
+  if (!capped()) lanes().KeepForBaselines(now, 0);
   if (!Warm(now)) {
     // A predecessor may have run ahead of the host budget as far as a window allows, or of a sublease.
     const Duration lead = std::max(FromSeconds(Seconds(kWindow) * (1 - kWindowLimit * HighestAllowance())),
@@ -209,6 +214,7 @@ bool Sublease::Take(Time now, const Peer& matcher, const wire::Sublease& lease) 
   giver_ = matcher.link;
   giver_version_ = matcher.offered;
   if (!capped()) return false;
+  lanes().KeepForBaselines(now, budget::Within(lease.baselines_only(), 1));
   const double before = lanes().allowance();
   for (const double allowance : {std::min(before, Share(step->gap)), Share(step->lanes)}) {
     if (allowance != lanes().allowance()) Set(now, allowance);

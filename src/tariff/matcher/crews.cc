@@ -15,6 +15,13 @@ namespace {
 
 using budget::kRounding;
 
+// In lanes. A few requests come more unevenly than many, so baselines get this much beyond their headroom.
+constexpr double kRoomForBursts = 0.5;
+// A pool that the plan would rest takes the baselines for which the others have no room, but no crumb of
+// them.
+constexpr double kLeastWish = 1e-7;
+constexpr double kLeastPart = 1e-3;
+
 // The hosts of one pool that are equally fit.
 struct Bench {
   std::vector<size_t> hosts;
@@ -31,11 +38,50 @@ double Kept(double lanes, std::span<const CrewHost> hosts) {
   return sum > lanes ? lanes / sum : 1;
 }
 
+// Spreads each product's baselines, `times` over, across its pools as their wishes would, and makes that the
+// pools' least. Products with the least choice go first. Returns the lanes of each.
+std::vector<double> Reserve(std::span<const CrewNeed> needs, std::span<const double> times,
+                            std::span<budget::Claim> pools) {
+  for (budget::Claim& pool : pools) pool.least = 0;
+  std::vector<size_t> order(needs.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](size_t product) { return needs[product].size(); });
+  std::vector<double> taken(needs.size());
+  for (const size_t product : order) {
+    std::vector<budget::Claim> parts;
+    for (const auto& [pool, lanes] : needs[product])
+      parts.push_back({std::max(pools[pool].weight, kLeastWish) / lanes, 0,
+                       std::max(0.0, pools[pool].most - pools[pool].least) / lanes});
+    for (auto need = needs[product].begin(); const double part : budget::Divide(times[product], parts)) {
+      const double lanes = part > kLeastPart ? part * need->lanes : 0;
+      pools[need++->pool].least += lanes;
+      taken[product] += lanes;
+    }
+  }
+  return taken;
+}
+
+// Every product gets its mean need before any gets headroom, and its headroom before any gets room for
+// bursts.
+void PutBaselinesFirst(double lanes, std::span<const CrewNeed> needs, std::span<budget::Claim> pools) {
+  const std::vector<double> means = Reserve(needs, std::vector(needs.size(), 1.0), pools);
+  std::vector<budget::Claim> claims;
+  claims.reserve(means.size());
+  for (const double mean : means)
+    claims.push_back({1, budget::kHeadroom * mean, mean > 0 ? budget::kHeadroom * mean + kRoomForBursts : 0});
+  std::vector<double> times = budget::Divide(lanes, claims);
+  for (size_t product = 0; product < means.size(); ++product)
+    times[product] /= std::max(means[product], kRounding);
+  Reserve(needs, times, pools);
+}
+
 // Returns what no pool can spend.
-double DivideAmongPools(double lanes, std::span<const CrewPool> pools, std::span<Bench> benches) {
+double DivideAmongPools(double lanes, std::span<const CrewPool> pools, std::span<const CrewNeed> needs,
+                        std::span<Bench> benches) {
   std::vector<budget::Claim> claims;
   for (size_t pool = 0; pool < pools.size(); ++pool)
     claims.push_back({pools[pool].wish, 0, benches[pool].room});
+  PutBaselinesFirst(lanes, needs, claims);
   for (size_t pool = 0; const double part : budget::Divide(lanes, claims))
     lanes -= benches[pool++].lanes = part;
   std::vector<size_t> order(pools.size());
@@ -83,8 +129,8 @@ void Fill(Bench& bench, double best, std::span<const CrewHost> hosts, std::span<
 
 }  // namespace
 
-std::vector<double> FormCrews(double lanes, std::span<const CrewHost> hosts,
-                              std::span<const CrewPool> pools) {
+std::vector<double> FormCrews(double lanes, std::span<const CrewHost> hosts, std::span<const CrewPool> pools,
+                              std::span<const CrewNeed> needs) {
   std::vector<double> shares(hosts.size());
   const double kept = Kept(lanes, hosts);
   for (size_t index = 0; index < hosts.size(); ++index) {
@@ -98,7 +144,7 @@ std::vector<double> FormCrews(double lanes, std::span<const CrewHost> hosts,
       benches[hosts[index].pool].hosts.push_back(index);
       benches[hosts[index].pool].room += hosts[index].most;
     }
-    lanes = DivideAmongPools(lanes, pools, benches);
+    lanes = DivideAmongPools(lanes, pools, needs, benches);
     for (size_t pool = 0; pool < pools.size(); ++pool) Fill(benches[pool], pools[pool].best, hosts, shares);
   }
   return shares;

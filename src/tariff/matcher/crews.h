@@ -23,6 +23,13 @@ struct CrewPool {
   double best = 0;
 };
 
+// One product's baselines: each pool that can run them, and what they would take if it ran them all.
+struct PoolNeed {
+  int pool = 0;
+  double lanes = 0;
+};
+using CrewNeed = std::vector<PoolNeed>;
+
 struct CrewHost {
   int pool = 0;
   // What it has, and the most that it could spend.
@@ -40,8 +47,9 @@ struct CrewHost {
 };
 
 // The shares to head for. Moving a share idles it, so a crew stands until it is far from the best size. Slow
-// hosts get only what no fit one can spend.
-std::vector<double> FormCrews(double lanes, std::span<const CrewHost> hosts, std::span<const CrewPool> pools);
+// hosts get only what no fit one can spend. No pool gets lanes for depth until all `needs` are met.
+std::vector<double> FormCrews(double lanes, std::span<const CrewHost> hosts, std::span<const CrewPool> pools,
+                              std::span<const CrewNeed> needs = {});
 
 // Takes `wanted` back towards the present shares until the step idles at most `most_idle`. Returns what it
 // idles.

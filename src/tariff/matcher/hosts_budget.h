@@ -44,6 +44,8 @@ class HostsBudget {
   // Sees every message first. Returns whether the matcher is to ignore it.
   virtual bool OnMessage(Time now, Peer& peer, wire::Message& message) = 0;
   virtual void FillBeat(Time now, const Peer& peer, wire::Beat& beat) = 0;
+  // A request has come, which may yet be refused.
+  virtual void OnRequest(Time now, const wire::Work& work) = 0;
   virtual void FillWork(Time /*now*/, const Peer& /*host*/, wire::Work& /*work*/) {}
 
   // No work may be sent after this time until Update has been called.
@@ -52,6 +54,11 @@ class HostsBudget {
   // At each of the matcher's wakes, and a few times a second.
   virtual void OnTick(Time now) = 0;
   virtual void Survey(Time now) = 0;
+
+  // The matcher will send no more work, so it gives back what it holds. It should not exit until that is
+  // done.
+  virtual void Close(Time now) = 0;
+  virtual bool Closed() const = 0;
 };
 
 }  // namespace tariff

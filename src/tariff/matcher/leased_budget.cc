@@ -12,6 +12,7 @@
 #include "tariff/budget/lender.h"
 #include "tariff/matcher/assurances.h"
 #include "tariff/matcher/crews.h"
+#include "tariff/matcher/pool_needs.h"
 #include "tariff/matcher/pool_wishes.h"
 #include "tariff/policy/crew_size.h"
 
@@ -74,6 +75,10 @@ class LeasedBudget final : public HostsBudget {
   void OnPeerDown(Time now, Peer& peer) override;
   bool OnMessage(Time now, Peer& peer, wire::Message& message) override;
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override;
+  void OnRequest(Time now, const wire::Work& work) override {
+    if (const ProductView* product = roster_.pools().WithLayout(work.layout()))
+      needs_.OnRequest(now, *product, work);
+  }
   void FillWork(Time now, const Peer& host, wire::Work& work) override;
   Time NextUpdate() const override {
     if (!lender_.capped()) return kNever;
@@ -82,6 +87,8 @@ class LeasedBudget final : public HostsBudget {
   void Update(Time now) override;
   void OnTick(Time now) override;
   void Survey(Time now) override;
+  void Close(Time now) override { lender_.Close(now); }
+  bool Closed() const override { return lender_.Closed(ran_at_); }
 
  private:
   // A link that has shown a session.
@@ -158,6 +165,7 @@ class LeasedBudget final : public HostsBudget {
   Time stood_in_at_ = kLongAgo;
   // As if each baseline took a millisecond.
   BusyLanes works_;
+  PoolNeeds needs_;
   double need_ = 0;
   double lasting_need_ = 0;
   Time surveyed_at_ = kLongAgo;
@@ -216,7 +224,12 @@ void LeasedBudget::Survey(Time now) {
   lasting_need_ = std::lerp(baselines, lasting_need_, std::exp(-since / Seconds(known)));
   if (baselines > 0) need_known_at_ = std::min(need_known_at_, now + 2 * kNeedRises);
   if (now < need_known_at_) lasting_need_ = need_ = baselines;
-  lender_.SetNeed(std::max(Need(), kLeastNeed));
+  needs_.Survey(now, roster_.pools().products());
+  // While baselines queue, some are turned away, and those that were sent understate the need.
+  double offered = 0;
+  for (const CrewNeed& need : needs_.Of(roster_.pools().products()))
+    offered += std::ranges::min(need, {}, &PoolNeed::lanes).lanes;
+  lender_.SetNeed(std::max({Need(), now < queued_at_ + kWindow ? offered : 0, kLeastNeed}));
   aim_at_ = now;
   Update(now);
 }
@@ -444,7 +457,8 @@ void LeasedBudget::Aim(Time now) {
     lanes += lender_.Pool(now + step * kWindow / kStepsDown) / kStepsDown;
   lanes = std::min(lanes, lender_.Pool(now));
   lender_.AimBelow(now, lanes);
-  const std::vector<double> wanted = FormCrews(lanes, hosts, Pools(now, lanes));
+  const std::vector<double> wanted =
+      FormCrews(lanes, hosts, Pools(now, lanes), needs_.Of(roster_.pools().products()));
   std::vector<double> step = wanted;
   // Slower hosts may be near their limit by the time that the last of a drained share leaves.
   const double most_idle =

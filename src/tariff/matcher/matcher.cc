@@ -69,9 +69,7 @@ class Matcher final : public MatcherRole {
   void Expect(std::span<const uint64_t> ids) const override {
     orders_.dispatcher().requests().Prefetch(ids, sizeof(Order));
   }
-  bool Drained() const override {
-    return drain_at_ != kNever && surveyed_at_ >= drain_at_ + kDrainNotice && orders_.size() == 0;
-  }
+  bool Drained() const override { return HasFinished() && budget_->Closed(); }
   void Collect(MetricSink& sink) const override;
 
  private:
@@ -123,6 +121,9 @@ class Matcher final : public MatcherRole {
   void Locate(Time now);
   // Its hosts are to go to other matchers.
   bool leaving() const { return told_to_stop_at_ != kNever || label_drained_; }
+  bool HasFinished() const {
+    return drain_at_ != kNever && surveyed_at_ >= drain_at_ + kDrainNotice && orders_.size() == 0;
+  }
   bool IsAlone() const {
     return std::ranges::count(listed_, self().name(), &membership::Member::name) == std::ssize(listed_);
   }
@@ -388,6 +389,7 @@ void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
     orders_.dispatcher().Probe(now, /*zone=*/0, orders_.dispatcher().deadline());
   Order* order = orders_.Open(now, gateway, std::move(message), budget_->trusted());
   if (order == nullptr) return;
+  budget_->OnRequest(now, order->message.work());
   if (books_.DemandHasJumped(now - reported_at_)) SendReport(now);
   Announce(now);
   orders_.Start(now, *order);
@@ -427,6 +429,7 @@ void Matcher::OnTick(Time now) {
     }
     surveyed_at_ = now;
   }
+  if (HasFinished()) budget_->Close(now);
   AnnounceAndReport(now);
 }
 

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "tariff/matcher/busy_lanes.h"
+#include "tariff/matcher/crews.h"
+#include "tariff/matcher/market.h"
+
+namespace tariff {
+
+// What each product's baselines would take. It counts requests as they come, served or not, since a pool
+// whose need went by what it was sent would stay starved.
+class PoolNeeds {
+ public:
+  void OnRequest(Time now, const ProductView& product, const wire::Work& work);
+  // Call it a few times a second.
+  void Survey(Time now, std::span<const ProductView> products);
+  // Of the products that have traffic.
+  std::vector<CrewNeed> Of(std::span<const ProductView> products) const;
+
+ private:
+  struct Demand {
+    // Fading sums for each millisecond: of requests, and by scorer, of their items' estimated costs.
+    BusyLanes requests;
+    std::array<BusyLanes, kMaxScorers> item_costs;
+    // As of the last survey: requests a millisecond, and the mean of those costs.
+    double rate = 0;
+    std::array<float, kMaxScorers> item_cost_us{};
+  };
+
+  std::map<ProductId, Demand> demands_;
+  Time surveyed_at_ = kLongAgo;
+};
+
+}  // namespace tariff

@@ -48,9 +48,12 @@ void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
     return Drop(now, link);
   }
   if (RefuseStranger(now, link, snapshot->state().fleet())) return;
-  // Its sender no longer has signatures of the earlier one.
-  if (const auto doubt = doubts_.find(link); doubt != doubts_.end())
-    return Refuse(now, link, std::string(signatures_.Check(*doubt->second.offer).message()));
+  // Its sender no longer has signatures of the earlier one, so this waits in its place, and for no longer.
+  if (const auto doubt = doubts_.find(link); doubt != doubts_.end()) {
+    doubt->second.offer = std::move(snapshot);
+    SendBeat(now, *peer);
+    return SettleDoubts(now);
+  }
   peer->heard_at = now;
   if (const absl::Status vouched = signatures_.Check(*snapshot); !vouched.ok()) {
     // What follows on the link counts on this version, so the link cannot go on without it.

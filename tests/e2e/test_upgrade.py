@@ -1,4 +1,4 @@
-"""A fleet of an earlier release is upgraded under load and a cap. Its callers keep their old client library."""
+"""A released fleet is upgraded under load and a cap. Its callers keep their old client library."""
 
 import os
 import signal
@@ -122,7 +122,7 @@ def test_an_upgrade_keeps_a_drain_and_refuses_under_one_percent(fleet):
     drained = fleet.find("host", "west")[0]
     with fleet.load() as rows:
         await_full_spend(fleet)
-        fleet.tariff("drain", drained.name, "--force", "--wait")
+        fleet.tariff("drain", drained.name, "--wait")
         upgrade_control(fleet)
         for region in REGIONS:
             nodes = serving_nodes(fleet, region)

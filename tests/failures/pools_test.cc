@@ -85,5 +85,21 @@ TEST(ScarceModel, ThatIsOverloadedCostsNoOtherProductARequest) {
   EXPECT_LT(dear_ads_refused, dear_ads / 8) << "a quarter of all ads are";
 }
 
+// Ads have most of the requests, a fifth of the hosts and little value.
+TEST(CappedProducts, KeepTheirBaselinesBesideDearerDepthWithAPlannerAndWithout) {
+  Trial trial(Script(16s, R"(fleet_budget = 0.2
+      products.feed = { salt = 1 }
+      products.ads = { salt = 2 }
+      surfaces.home = { product = "feed", share = 0.2, value_median = 20, value_sigma = 0.9 }
+      surfaces.ads = { product = "ads", share = 0.8, value_median = 1, value_sigma = 0.9 }
+      classes.common = { lanes = 1, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["feed"] }
+      classes.own = { lanes = 1, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["ads"] }
+      regions.east = { hosts = { common = 38, own = 10 }, rate = 1500 })",
+                     R"({ at_s = 7, do = "kill", role = "control" })"));
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(4s, 7s), 0);
+  EXPECT_EQ(trial.Unanswered(7s), 0);
+}
+
 }  // namespace
 }  // namespace tariff::lab

@@ -41,6 +41,19 @@ TEST_F(CertificatesTest, HostsWithKeysOfTheirOwnGetNoSharedOne) {
     EXPECT_THAT(Failure({{}, {}, {}, {bad}}), HasSubstr("REGION/CLASS")) << bad;
 }
 
+TEST_F(CertificatesTest, AHostThatIsAddedLeavesTheEarlierOnesNamed) {
+  const fs::path fresh = folder_ / "fresh";
+  ASSERT_TRUE(MakeCertificates(fresh, {{}, {"first.example"}}).ok());
+  // As the error advises, for each certificate that lacks the new name.
+  for (int tries = 0; tries < 10; ++tries) {
+    const std::string advice(MakeCertificates(fresh, {{}, {"second.example"}}).status().message());
+    if (advice.empty()) break;
+    for (const char* ending : {".crt", ".key"})
+      fs::remove(advice.substr(0, advice.find(".crt exists")) + ending);
+  }
+  EXPECT_EQ(MakeCertificates(fresh, {{}, {"first.example", "second.example"}}).status(), absl::OkStatus());
+}
+
 TEST_F(CertificatesTest, SignsAsTheAuthorityWhoseKeyItHas) {
   ASSERT_TRUE(MakeCertificates(folder_ / "old").ok());
   const std::string own = Read("ca.crt");

@@ -240,9 +240,9 @@ absl::StatusOr<std::vector<std::string>> MakeCertificates(const fs::path& folder
     }
   }
   // A renewed store.crt that no longer named the members would cost the store its quorum.
-  const std::set<std::string> known = KnownHosts(folder, subjects);
-  const std::vector<std::string> hosts =
-      options.hosts.empty() ? std::vector(known.begin(), known.end()) : options.hosts;
+  std::set<std::string> known = KnownHosts(folder, subjects);
+  known.insert(options.hosts.begin(), options.hosts.end());
+  const std::vector<std::string> hosts(known.begin(), known.end());
   std::vector<std::string> made;
   for (const Subject& subject : subjects) {
     const absl::StatusOr<bool> is_new = Ensure(folder, subject, options, hosts);

@@ -75,14 +75,14 @@ def stop(nodes):
         node.pid = 0
 
 
-def upgrade(fleet, nodes, wait=True):
+def upgrade(fleet, nodes, wait=True, drained=None):
     """Stops all of them in this order, and then starts them in the reverse."""
     stop(nodes)
     for node in reversed(nodes):
         node.command[0] = BIN / Path(node.command[0]).name
         node.log += ".new"
         fleet.start(node, wait=False)
-    for node in nodes if wait else ():
+    for node in [node for node in nodes if wait and node is not drained]:
         wait_for(lambda: "ready" in Path(node.log).read_text().splitlines(), f"{node.name} to be ready")
 
 
@@ -127,7 +127,7 @@ def test_an_upgrade_keeps_a_drain_and_refuses_under_one_percent(fleet):
         for region in REGIONS:
             nodes = serving_nodes(fleet, region)
             for together in [[node] for node in nodes] if has_leases else [nodes]:
-                upgrade(fleet, together, wait=drained not in together)
+                upgrade(fleet, together, drained=drained)
             await_answers([host for host in fleet.find("host", region) if host is not drained], 300)
         await_full_spend(fleet)
         ledger = drained.command[drained.command.index("--ledger") + 1]

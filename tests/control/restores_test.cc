@@ -83,6 +83,15 @@ TEST_F(Restores, OfTheCurrentVersionLeaveACappedFleetItsAllowance) {
   EXPECT_GT(LeastAllowanceOver(9s), 0.45);
 }
 
+TEST_F(Restores, OfTheCurrentVersionLockOutNoHostThatStartsLater) {
+  const Version cut{SetBudget(0.5)};
+  RunFor(8s);
+  ASSERT_TRUE(RestoreCopy(cut).has_changed());
+  Restart({All(Kind::kHost)[0]});
+  EXPECT_GT(LeastAllowanceOver(3s), 0.35);
+  EXPECT_GT(LeastAllowanceOver(6s), 0.45);
+}
+
 TEST_F(Restores, OneThatFailsLeavesThePlannerInOffice) {
   SetBudget(0.5);
   RunFor(8s);

@@ -36,8 +36,9 @@ def answers_of(hosts):
 
 
 def test_drains_lose_nothing(fleet):
-    list_cells(fleet)
-    for place in ("east/gen3/0", "east-1", "east"):
+    for place in ("east/gen3/0", "east", "east-1"):
+        if place == "east-1":
+            list_cells(fleet)
         drained = [host for host in fleet.find("host") if place in (host.name, host.cell, host.region)]
         fleet.tariff("drain", place, "--wait")
         time.sleep(DEADLINE_US / 1e6)

@@ -165,6 +165,15 @@ def test_a_host_starts_without_a_model_that_its_server_lacks_and_takes_it_up_lat
     wait_for(lambda: shop.rank(**REQUEST).depth == "deep")
 
 
+@pytest.mark.parametrize("keys, cause", [
+    ('model = "third"', "NOT_FOUND: no model third"), ('version = "4"', "no model first of version 4")])
+def test_a_host_waits_for_its_only_model(shop, server, keys, cause):
+    shop.describe(server.scorer("first", keys))
+    shop.start_with(ONE_SCORER)
+    shop.await_log(cause)
+    assert not server.texts
+
+
 @pytest.mark.parametrize("listed", [True, False])
 def test_only_a_version_that_has_been_checked_gives_scores(shop, server, listed):
     server.lists_versions = listed

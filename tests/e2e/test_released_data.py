@@ -76,7 +76,7 @@ def assert_whole(fleet, release):
     if (release.folder / "models.json").exists():
         assert_holds(json.loads(fleet.tariff("model", "show", 1, "--json")), release.json("model.json"))
         kept = json.loads(fleet.tariff("model", "list", "--json"))["models"]
-        stored = release.json("models.json")["models"]
+        stored = [{"product": ""} | model for model in release.json("models.json")["models"]]
         assert_holds(kept[-len(stored):], stored)
 
 

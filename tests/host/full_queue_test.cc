@@ -16,7 +16,7 @@ TEST_F(FullQueue, TheLeastValuableDepthGivesWayToABaseline) {
               depths.base = { stages = [{ light = 10 }], quality = 1 }
               depths.deep = { stages = [{ light = 10 }, { heavy = 5 }], quality = 2 })");
   const auto cheap = [](uint64_t id) { return id % 2 == 0; };
-  for (uint64_t id = 1; id <= 5000; ++id, RunFor(Duration(500)))
+  for (uint64_t id = 1; id <= 5300; ++id, RunFor(Duration(500)))
     Admit([&](wire::Work& work) { work.set_value(cheap(id) ? 1 : 1000); });
   EXPECT_THAT(recorded_, testing::IsEmpty());
   int cut = 0;
@@ -24,7 +24,7 @@ TEST_F(FullQueue, TheLeastValuableDepthGivesWayToABaseline) {
     cut += depth == "base" ? 1 : 0;
     ASSERT_TRUE(depth == "deep" || cheap(id)) << id << " " << depth;
   }
-  EXPECT_GT(cut, 300);
+  EXPECT_GT(cut, 500);
   EXPECT_GT(scheduler_->size(), 4000);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/status/statusor.h"
 #include "absl/time/time.h"
 #include "tariff/admin/figures.h"
 #include "tariff/admin/text.h"

@@ -26,7 +26,7 @@ std::vector<wire::LineageTip> LostHosts::Tips() const {
   std::ranges::for_each(mesh_.lost_tips(), add);
   for (const Peer* colleague : mesh_.coordinators()) std::ranges::for_each(colleague->beat.lost(), add);
   for (const auto& [name, tip] : own.lost_versions()) {
-    if (name != kRouters) add(tip);
+    if (name != kRoutersAsHolder) add(tip);
   }
   return tips;
 }
@@ -41,8 +41,8 @@ std::optional<wire::State> LostHosts::Propose(Time now) const {
     for (const FleetView::Host& heard : view.hosts) {
       const wire::HostReport& host = *heard.report;
       if (host.state() != wire::HostReport::AHEAD || host.version() < tip.change() ||
-          host.name().size() > kLongestName || host.name() == kRouters || AwaitsRestore(own, host.name()) ||
-          (next ? *next : own).lost_versions().size() >= kMostNames)
+          host.name().size() > kLongestName || host.name() == kRoutersAsHolder ||
+          AwaitsRestore(own, host.name()) || (next ? *next : own).lost_versions().size() >= kMostNames)
         continue;
       if (!next) next.emplace(own).set_version(own.version() + 1);
       (*next->mutable_lost_versions())[host.name()] = tip;

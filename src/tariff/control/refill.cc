@@ -136,11 +136,11 @@ std::optional<wire::State> Refill::StoreRoutersCopy() const {
     return next;
   }
   // Only a copy that adds to the kept one takes its place.
-  if (AwaitsRestore(own, kRouters)) {
-    const wire::LineageTip& kept = own.lost_versions().at(kRouters);
+  if (AwaitsRestore(own, kRoutersAsHolder)) {
+    const wire::LineageTip& kept = own.lost_versions().at(kRoutersAsHolder);
     if (SameHistory(kept, tip) || !AccountsFor(routers_copy_->state(), kept)) return std::nullopt;
   }
-  (*next.mutable_lost_versions())[kRouters] = tip;
+  (*next.mutable_lost_versions())[kRoutersAsHolder] = tip;
   next.set_other_history(routers_copy_->packing().abridged() + routers_copy_->packing().tables());
   if (next.other_history().size() + mesh_.snapshot()->Record().size() > kMostBytesWithCopy)
     next.clear_other_history();
@@ -164,7 +164,8 @@ wire::State Refill::Refilled(const Snapshot& kept) const {
 Refill::Claims Refill::Histories(Time now, Claims claims) const {
   claims.merge(quorum_.Tips(now));
   const wire::State& own = mesh_.snapshot()->state();
-  if (AwaitsRestore(own, kRouters)) claims.emplace("a router", own.lost_versions().at(kRouters));
+  if (AwaitsRestore(own, kRoutersAsHolder))
+    claims.emplace("a router", own.lost_versions().at(kRoutersAsHolder));
   return claims;
 }
 
@@ -280,7 +281,7 @@ std::string Refill::Awaited() const {
     return Choice(config_.name, mesh_.snapshot()->state(), other->state());
   if (AwaitsChoice()) {
     return absl::StrCat("routers held version ",
-                        mesh_.snapshot()->state().lost_versions().at(kRouters).version(),
+                        mesh_.snapshot()->state().lost_versions().at(kRoutersAsHolder).version(),
                         ", with changes that it lacks. Hosts that start serve "
                         "nothing until you make those again, and then run ",
                         CommandToKeep(mesh_.snapshot()->state()));

@@ -44,7 +44,7 @@ class Refill {
   void OnVersion();
   // Whether a change is known that its version lacks, and that no operator has given up.
   bool AwaitsChoice() const {
-    return OtherHistory() || (mesh_.snapshot() && AwaitsRestore(mesh_.snapshot()->state(), kRouters));
+    return OtherHistory() || (mesh_.snapshot() && AwaitsRestore(mesh_.snapshot()->state(), kRoutersAsHolder));
   }
 
   // By node, the lost version that it says it holds.

@@ -32,9 +32,9 @@ bool DivergesFrom(const Snapshot& next, const wire::LineageTip& held);
 bool SurelyLacks(const wire::State& state, const wire::LineageTip& held);
 // The same, whatever the numbers.
 bool SurelyLacksChange(const wire::State& state, const wire::LineageTip& held);
-// Whether `state` lists that host, or `kRouters`, as having held a change which it still lacks.
+// Whether `state` lists that host, or `kRoutersAsHolder`, as having held a change which it still lacks.
 bool AwaitsRestore(const wire::State& state, const std::string& holder);
-inline constexpr const char* kRouters = "routers";
+inline constexpr const char* kRoutersAsHolder = "routers";
 inline bool SameHistory(const wire::LineageTip& one, const wire::LineageTip& other) {
   return one.run() == other.run() && one.change() == other.change();
 }

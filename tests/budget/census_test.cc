@@ -174,6 +174,32 @@ TEST(Census, NodesThatCrashAndAreReplacedInTurnLeaveNoTrace) {
   EXPECT_EQ(region.stored().lanes(), 7);
 }
 
+TEST(Census, ADeadMatcherKeepsNoHostsThatCrashLaterAndAreReplaced) {
+  Region region;
+  region.nodes()[1].presence = kSilent;
+  region.Run(30s);
+  for (size_t index = 2; index < 10; ++index) {
+    region.nodes()[index].presence = kSilent;
+    region.Start(region.nodes()[index].lanes);
+    region.Run(30s);
+  }
+  region.SetCap(5);
+  region.Run(1s);
+  EXPECT_EQ(region.Counted(), 0);
+}
+
+TEST(Census, ADeadHostKeepsNoMatcherThatCrashesLaterAndIsReplaced) {
+  Region region;
+  region.nodes()[4].presence = kSilent;
+  region.Run(30s);
+  region.nodes()[1].presence = kSilent;
+  region.Start(0);
+  region.Run(30s);
+  region.SetCap(5);
+  region.Run(1s);
+  EXPECT_EQ(region.Counted(), 0);
+}
+
 TEST(Census, NodesThatStopInOrderGoAtOnce) {
   Region region;
   for (const int stopped : {1, 4}) region.nodes()[stopped].presence = kLeft;

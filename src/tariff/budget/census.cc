@@ -84,23 +84,34 @@ void Census::Take(Time now, const Basis& basis, const Attendance& attendance) {
   if (SilentLanes() == 0 || now >= reached_at_ + NoShorter(kAssuranceTerm)) confirmed_ = reached_;
 }
 
-// A host spends only beside a matcher, so silent nodes go only while none of the other kind is silent.
+// A host spends only beside a matcher, so a silent node stays while one of the other kind that went with it
+// does. Nodes that went at other times must not hold each other, or every crash would add to the count for
+// good.
 void Census::DropReplaced(Time now) {
-  const auto is_long_gone = [&](const Node& node) {
-    return now >= node.heard_at + NoShorter(kAssuranceTerm);
+  const bool has_spare_hosts = lanes_ > most_lanes_ && !basis_.doubted_lanes;
+  if (matchers_.size() <= most_matchers_ && !has_spare_hosts) return;
+  const Duration term = NoShorter(kAssuranceTerm);
+  const auto went_with = [&](const Node& node, const Node& other) {
+    return !other.heard && std::chrono::abs(node.heard_at - other.heard_at) < term;
   };
-  if (SilentLanes() == 0) {
+  const auto went_alone = [&](const Node& node, const auto& others) {
+    return now >= node.heard_at + term &&
+           std::ranges::none_of(others, [&](const auto& named) { return went_with(node, named.second); });
+  };
+  if (counted_ || SilentLanes() == 0) {
     std::erase_if(matchers_, [&](const auto& named) {
-      return matchers_.size() > most_matchers_ && is_long_gone(named.second);
+      return matchers_.size() > most_matchers_ && went_alone(named.second, hosts_) &&
+             !(unnamed_.lanes > 0 && went_with(named.second, unnamed_));
     });
   }
-  if (MissesMatchers() || basis_.doubted_lanes || lanes_ <= most_lanes_) return;
+  if (!has_spare_hosts) return;
   // In order, so that a simulated run repeats.
   std::map<uint64_t, uint64_t> gone;
   for (const auto& [process, host] : hosts_) {
-    if (is_long_gone(host)) gone[process] = host.lanes;
+    if (went_alone(host, matchers_)) gone[process] = host.lanes;
   }
-  const uint64_t dropped = is_long_gone(unnamed_) ? std::min(unnamed_.lanes, lanes_ - most_lanes_) : 0;
+  const uint64_t dropped =
+      went_alone(unnamed_, matchers_) ? std::min(unnamed_.lanes, lanes_ - most_lanes_) : 0;
   unnamed_.lanes -= dropped;
   lanes_ -= dropped;
   for (const auto& [process, lanes] : gone) {

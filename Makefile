@@ -111,9 +111,9 @@ $(BUILD)/build.ninja: | packages
 SANITIZER_OPTIONS = ASAN_OPTIONS=detect_container_overflow=0 UBSAN_OPTIONS=print_stacktrace=1 \
   TSAN_OPTIONS="halt_on_error=1 ignore_noninstrumented_modules=1 suppressions=$(CURDIR)/tests/tsan-suppressions.txt"
 # These long simulations run on one thread.
-SKIP_tsan = --label-exclude 'control_test|failures_test' --exclude-regex '^(Naive|Rivals|StoppedRouters|StalePrices)\.'
+SKIP_tsan = --label-exclude 'control_test|failures_test' --exclude-regex '^(Naive|Rivals|StoppedRouters|StalePrices)\.|RegainTheirLiftOverSeeds'
 # These repeat one simulation on many seeds, for ten minutes each.
-SKIP_asan = --exclude-regex 'BaselinesThatAlmostFillADividedBudget|ASoundRequestThatMeetsThreeHosts'
+SKIP_asan = --exclude-regex 'BaselinesThatAlmostFillADividedBudget|ASoundRequestThatMeetsThreeHosts|RegainTheirLiftOverSeeds'
 SANITIZE_asan = address,undefined
 SANITIZE_tsan = thread
 SANITIZE_fuzz = address,undefined,fuzzer-no-link

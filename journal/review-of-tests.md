@@ -113,3 +113,19 @@ A third review read every such change from b6c1af7 to d1336ff, and found eight w
 `CallersCosts.AHostWhoseRankerFails*`, `ShortCallers.FailOverInTime*`, `KnownBug.RequestsAreSentToARegion*`, `KnownBugOfGuards.*`, and a unit test of `QueueDeadline`.
 `SteadyReports.MayAllBeLateAndTheLarger*` fails its first form on two seeds of three, as 2883786 did, since no model exists at second 25. It now excuses only that, until second 35.
 Three expected failures show their bugs, but other refusals could keep them failing after a fix: `*RoutersThatAllStop*`, `*HostsThatBarelyCarry*` and `*RequestsAreSentToARegion*`.
+
+## Two limits that held only on their seed
+
+Fixes that moved the timing of the coordinators' messages failed two tests. We compared the code before and after them over many seeds, in the simulator.
+
+| figure, and its limit on seed 1 | seeds | mean before; after | seeds within the limit before; after | seed 1 before; after |
+| --- | --- | --- | --- | --- |
+| a sparse fleet's share after a deep cut, 0.95 | 1 to 24 | 0.9418; 0.9401 | 11; 8 | 0.9566; 0.9410 |
+| | 25 to 120 | 0.9423; 0.9421 | 43; 43 | |
+| a returned region's lift against an undisturbed run's, 0.99 | 1 to 8 | 0.9695; 0.9838 | 4; 4 | 0.9909; 0.9894 |
+| | 1 to 12 | 0.9635; 0.9780 | 5; 6 | |
+
+So the code before broke each limit on most seeds, and the code after is no worse. Both tests now judge the first row of their figure. The share may be 0.005 under the earlier mean, where seed 1 had 0.0066 to spare.
+The lift must match the earlier mean and count. That sweep does not run under the sanitizers, and the other expectations of its test stay on seed 1.
+
+We first tried to raise the share, by moving a matcher's price to the middle of its likely range after an eightfold cut. The mean of 24 seeds went from 0.9401 to 0.9405, so that was not kept.

@@ -161,8 +161,9 @@ void Fleet::SetCap(int region, std::optional<double> lanes) {
         live.push_back({nodes_[id].name, 1 + static_cast<double>(nodes_[id].matcher->hosts.size()),
                         std::to_string(nodes_[id].region)});
     }
-    state.caps.try_emplace(region, Budget{state.version, 0, OpeningFloors(live)}).first->second.lanes =
-        *lanes;
+    Budget& budget =
+        state.caps.try_emplace(region, Budget{state.version, 0, OpeningFloors(live)}).first->second;
+    budget.loosest = std::max(budget.loosest, std::exchange(budget.lanes, *lanes));
   });
 }
 
@@ -358,6 +359,12 @@ void Fleet::Plan(size_t id) {
     // Bursty demand also swings between regions.
     const bool favoured = options_.bursty && (now_ / FromSeconds(1.5)) % options_.regions == region;
     regions.push_back({std::to_string(region), find(region), favoured ? 3. : 1.});
+  }
+  for (auto& [scope, giver] : givers) {
+    std::map<std::string, double> silent;
+    for (const RegionBudget& region : regions)
+      silent[region.name] = giver.SilentShare(now, region.name) * node.state->caps.at(scope).loosest;
+    giver.SetSilentSpend(std::move(silent));
   }
   InheritRolls(id);
   Apportion(now, find(kFleet), regions);

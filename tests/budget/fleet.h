@@ -95,6 +95,8 @@ class Fleet {
     Version since{};
     double lanes = 0;
     wire::Floors floors;
+    // The loosest of its former figures, as a census stores it.
+    double loosest = 0;
   };
   struct State {
     Version version{};

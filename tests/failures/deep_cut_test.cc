@@ -123,11 +123,19 @@ TEST(DeepCut, BindsOnTimeThoughTheStoreOrAllCoordinatorsFailOrAllRoutersLoseThem
 }
 
 // Each host gets a request a second, as at ten times Fennel, and baselines need a tenth of the budget.
+// One valuable request can move a seed's share by 0.02, so seeds are averaged. journal/review-of-tests.md has
+// the limit.
 TEST(DeepCut, LeavesASparselyUsedFleetItsShare) {
-  Trial trial(Script(5s, "regions.east = { hosts = { gen1 = 80, gen2 = 80, gen3 = 40 }, rate = 200 }",
-                     R"({ at_s = 2, do = "budget", value = 0.03 })"));
-  trial.Finish();
-  EXPECT_GE(trial.Figure("share_of_optimum"), 0.95);
+  constexpr int kSeeds = 24;
+  Scenario scenario = Script(5s, "regions.east = { hosts = { gen1 = 80, gen2 = 80, gen3 = 40 }, rate = 200 }",
+                             R"({ at_s = 2, do = "budget", value = 0.03 })");
+  double mean = 0;
+  for (scenario.seed = 1; scenario.seed <= kSeeds; ++scenario.seed) {
+    Trial trial(scenario);
+    trial.Finish();
+    mean += trial.Figure("share_of_optimum") / kSeeds;
+  }
+  EXPECT_GE(mean, 0.937);
 }
 
 }  // namespace

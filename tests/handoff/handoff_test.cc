@@ -288,13 +288,7 @@ TEST_P(HandoffsUnderRandomFaults, BreakNoPromiseAndLeaveNothingBehind) {
   ExpectNothingLeftBehind(trial);
 }
 
-INSTANTIATE_TEST_SUITE_P(, HandoffsUnderRandomFaults, ::testing::Values(1, 2, 3, 4, 5, 6, 8));
-
-TEST(KnownBugOfPauses, RequestsAbroadAreRefusedWhenRoutersPauseInEveryRegion) {
-  Trial trial(WithRandomFaults(7));
-  EXPECT_NONFATAL_FAILURE(trial.FinishAndCheck(), R"("broken":["refused_by_worst_fault"])");
-  ExpectNothingLeftBehind(trial);
-}
+INSTANTIATE_TEST_SUITE_P(, HandoffsUnderRandomFaults, ::testing::Values(1, 2, 3, 4, 5, 6, 7, 8));
 
 }  // namespace
 }  // namespace tariff::lab

@@ -208,6 +208,28 @@ TEST(Census, NodesThatStopInOrderGoAtOnce) {
   EXPECT_EQ(region.stored().lanes(), 3);
 }
 
+TEST(Census, AHostThatHasLeftDoesNotReturnByADeadMatchersReport) {
+  const Time now(1h);
+  Census census(now, {});
+  for (const Attendance::Presence presence : {kHeard, kLeft, kSilent})
+    census.Take(now, {}, {.matchers = {{"a"}}, .hosts = {{1, presence, Version{1}, 4}}});
+  wire::Census row;
+  census.Update(Version{2}, row);
+  EXPECT_EQ(row.matchers_size(), 1);
+  EXPECT_EQ(row.lanes(), 0);
+}
+
+TEST(Census, RestartedHostsOfTheLastReleaseDoNotStandForSilentOnes) {
+  Region region;
+  for (const int cut_off : {1, 4}) region.nodes()[cut_off].presence = kSilent;
+  region.SetCap(5);
+  region.RestartCoordinators();
+  region.Start(4);
+  for (Region::Node& node : region.nodes()) node.first = {};
+  region.Run(1s);
+  EXPECT_GE(region.Counted(), 4);
+}
+
 TEST(KnownBugOfTheCensus, HostsThatLaterJoinAMatcherWhichWasCutOffAndReplacedAreMissed) {
   Region region;
   region.nodes()[1].presence = kSilent;

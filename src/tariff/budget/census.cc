@@ -4,8 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "absl/container/flat_hash_set.h"
-
 namespace tariff::budget {
 namespace {
 
@@ -38,7 +36,9 @@ void Census::Note(Time now, const Attendance::Matcher& matcher) {
 void Census::Note(Time now, const Attendance::Host& host) {
   const auto [known, added] = hosts_.try_emplace(host.process, Node{host.lanes, now});
   if (host.presence == kHeard) known->second = {host.lanes, now, true};
-  if (added && host.first_version < stored_in_) unnamed_.lanes = Excess(unnamed_.lanes, host.lanes);
+  // A host of 0.4.0 does not say when it began, so it stands for none of the stored ones.
+  if (added && host.first_version != Version{} && host.first_version < stored_in_)
+    unnamed_.lanes = Excess(unnamed_.lanes, host.lanes);
   first_joined_ = std::min(first_joined_, host.first_version);
   last_joined_ = std::max(last_joined_, host.first_version);
 }
@@ -50,7 +50,7 @@ void Census::Take(Time now, const Basis& basis, const Attendance& attendance) {
   for (const Attendance::Matcher& matcher : attendance.matchers) Note(now, matcher);
   absl::flat_hash_set<uint64_t> left;
   for (const Attendance::Host& host : attendance.hosts) {
-    if (host.presence != kLeft) continue;
+    if (host.presence != kLeft && !left_.contains(host.process)) continue;
     left.insert(host.process);
     if (const auto known = hosts_.extract(host.process))
       most_lanes_ = Excess(most_lanes_, known.mapped().lanes);
@@ -58,6 +58,7 @@ void Census::Take(Time now, const Basis& basis, const Attendance& attendance) {
   for (const Attendance::Host& host : attendance.hosts) {
     if (!left.contains(host.process)) Note(now, host);
   }
+  left_ = std::move(left);
 
   heard_matchers_ = std::ranges::count_if(matchers_, [](const auto& named) { return named.second.heard; });
   heard_lanes_ = 0;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "tariff/budget/terms.h"
 #include "tariff/wire/state.pb.h"
 
@@ -79,6 +80,8 @@ class Census {
   std::map<std::string, Node> matchers_;
   // By process.
   absl::flat_hash_map<uint64_t, Node> hosts_;
+  // Those that have stopped in order, while any report names them. A dead matcher's last one does for good.
+  absl::flat_hash_set<uint64_t> left_;
   // Those of the stored lanes whose hosts this planner has not heard. They all began before `stored_in_`.
   Node unnamed_;
   Version stored_in_;

@@ -20,6 +20,7 @@ The census now goes with the next plan. It forces a version only after 2 s, and 
 **What is still missed.** The model has neither replacements nor delays, so it shows none of these.
 
 - A node that was cut off, and replaced, is dropped unless one of the other kind fell silent within 10 s of it. If a second partition later puts a matcher and hosts together on its side, they are not made up for.
+  So it is if a host moves to a silent matcher 10 s or more into a partial partition, and is then replaced.
   To close this, hosts would have to refuse a matcher that the census has dropped, and matchers such a host.
 - Hosts that are cut off before any report has named them, which takes up to half a second. If all coordinators restart too, that is up to 3 s. This is by reading, and has no test.
 - After a restore that no node in reach outlives, hosts that the backup neither counts nor expects, if another part of their region is heard. No design can count those: the nodes in reach are as they would be without them.

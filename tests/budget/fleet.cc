@@ -163,7 +163,9 @@ void Fleet::SetCap(int region, std::optional<double> lanes) {
     }
     Budget& budget =
         state.caps.try_emplace(region, Budget{state.version, 0, OpeningFloors(live)}).first->second;
+    if (Confirmed(region, budget)) budget.loosest = 0;
     budget.loosest = std::max(budget.loosest, std::exchange(budget.lanes, *lanes));
+    budget.changed = state.version;
   });
 }
 
@@ -241,6 +243,7 @@ void Fleet::Adopt(size_t id, const StatePtr& state) {
   Node& node = nodes_[id];
   if (!state || (node.state && node.state->version >= state->version)) return;
   node.state = state;
+  node.seen = std::max(node.seen, state->version);
   const Time now = Clock(id);
   if (node.matcher) {
     const auto cap = [&](int scope) -> std::optional<Cap> {
@@ -348,6 +351,11 @@ void Fleet::KeepRolls(size_t id) {
   }
 }
 
+bool Fleet::Confirmed(int scope, const Budget& budget) const {
+  return std::ranges::all_of(All(Kind::kMatcher, scope),
+                             [&](size_t id) { return nodes_[id].seen >= budget.changed; });
+}
+
 void Fleet::Plan(size_t id) {
   Node& node = nodes_[id];
   std::map<int, Giver>& givers = node.coordinator->givers;
@@ -362,8 +370,12 @@ void Fleet::Plan(size_t id) {
   }
   for (auto& [scope, giver] : givers) {
     std::map<std::string, double> silent;
-    for (const RegionBudget& region : regions)
-      silent[region.name] = giver.SilentShare(now, region.name) * node.state->caps.at(scope).loosest;
+    const Budget& budget = node.state->caps.at(scope);
+    for (int region = 0; region < options_.regions && !Confirmed(scope, budget); ++region) {
+      const std::string name = std::to_string(region);
+      silent[name] = std::min(giver.SilentShare(now, name) * budget.loosest,
+                              kHostBudget * static_cast<double>(All(Kind::kHost, region).size()));
+    }
     giver.SetSilentSpend(std::move(silent));
   }
   InheritRolls(id);

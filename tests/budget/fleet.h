@@ -97,6 +97,7 @@ class Fleet {
     wire::Floors floors;
     // The loosest of its former figures, as a census stores it.
     double loosest = 0;
+    Version changed{};
   };
   struct State {
     Version version{};
@@ -164,6 +165,8 @@ class Fleet {
     std::optional<Coordinator> coordinator;
     std::optional<Matcher> matcher;
     std::optional<Host> host;
+    // The newest that it has had, through restarts.
+    Version seen{};
   };
   struct Partition {
     std::set<size_t> from;
@@ -193,6 +196,8 @@ class Fleet {
   bool CanRead(size_t coordinator) const;
 
   void StepCoordinator(size_t id);
+  // Whether all of its matchers have had its last change.
+  bool Confirmed(int scope, const Budget& budget) const;
   void Plan(size_t id);
   void InheritRolls(size_t id);
   void KeepRolls(size_t id);

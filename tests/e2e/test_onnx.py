@@ -14,7 +14,6 @@ import pytest
 from pytest import approx
 
 from harness import BIN, ROOT, loopback_address, wait_for
-from known_bug import known_bug, promise
 from model_fleet import ONE_SCORER, TWO_SCORERS, ModelFleet, api  # noqa: F401
 
 if not (BIN / "tariff-host-onnx").exists() and not os.environ.get("CI"):
@@ -130,6 +129,14 @@ def test_a_number_outside_its_inputs_range_is_an_error(switch, kind, value):
     assert f"holds {value:.0f}" in switch(models.echo(kind)).error([7], x=[value])
 
 
+@pytest.mark.parametrize("kind, most", [(T.DOUBLE, 2**53), (T.FLOAT, 2**24), (T.FLOAT16, 2**11)])
+def test_a_whole_number_never_rounds_and_a_real_one_may(switch, kind, most):
+    fleet = switch(models.echo(kind))
+    assert fleet.scores([7], x=[-most]) == fleet.scores([7], x=[-most - 0.5]) == {7: -most}
+    assert re.search(f"holds {most + 1}.*`doubles`", fleet.error([7], x=[most + 1]))
+    assert f"holds {-most - 1}" in fleet.error([7], {"x": [-most - 1]})
+
+
 @pytest.mark.parametrize("operator, score", [("Div", 3), ("Mod", 1)])
 @pytest.mark.parametrize("kind, divisor", [(T.INT64, "n"), (T.INT32, "n"), (T.INT64, 1)])
 def test_a_division_by_zero_is_its_requests_error(switch, operator, score, kind, divisor):
@@ -164,7 +171,7 @@ def test_a_lists_items_may_come_before_or_after_its_batch(switch, axes):
     assert fleet.scores(IDS) == {7: 56, 8: 64, 9: 72}
 
 
-@pytest.mark.parametrize("keys", ["", "listwise = true"])
+@pytest.mark.parametrize("keys", ["listwise = false", "listwise = true"])
 def test_a_history_and_its_weights_share_a_length_of_their_own(switch, keys):
     nodes = [models.node("Mul", ["seen", "weight"], ["each"]),
              models.node("ReduceSum", ["each", "one"], ["sum"]), models.node("Add", ["x", "sum"], ["y"])]
@@ -183,13 +190,24 @@ def test_a_context_is_repeated_for_a_model_whose_rows_are_independent(switch):
     assert fleet.scores(IDS, {"user": [2.0, -1.0]}, x=X) == LINEAR
 
 
-@known_bug("made-up items that are all alike show no effect of the list, so each item gets a list of its own")
-def test_an_undeclared_model_of_lists_gets_them_whole_though_it_has_a_sample(switch):
+def plus_the_mean(batch, *columns):
+    """With a sample, made-up items are all alike, and show no effect of the list."""
     nodes = [models.node("ReduceMean", ["x"], ["mean"], axes=[1]),
              models.node("Sum", ["x", "mean", "user"], ["y"])]
-    inputs = [("x", T.FLOAT, ["b", "n"]), ("user", T.FLOAT, ["b", 1])]
-    fleet = switch(models.model(nodes, inputs, [("y", T.FLOAT, ["b", "n"])]), "sample.x = 1")
-    promise(fleet.scores(IDS, {"user": [0]}, x=IDS) == {7: 15, 8: 16, 9: 17}, "the list's own scores")
+    shape = [batch, "n", *columns]
+    inputs = [("x", T.FLOAT, shape), ("user", T.FLOAT, [batch, 1, *columns])]
+    return models.model(nodes, inputs, [("y", T.FLOAT, shape)])
+
+
+@pytest.mark.parametrize("batch, keys", [("b", "listwise = true"), (1, "")])
+def test_a_model_of_lists_gets_them_whole_though_it_has_a_sample(switch, batch, keys):
+    fleet = switch(plus_the_mean(batch), f"sample.x = 1\n{keys}")
+    assert fleet.scores(IDS, {"user": [0]}, x=IDS) == {7: 15, 8: 16, 9: 17}
+
+
+def test_an_undeclared_model_with_a_batch_of_one_and_flat_scores_gets_whole_lists(switch):
+    fleet = switch(models.above_the_mean([1, "n", 2], [1, 1], ["n"], [-1]), "sample.x = [1, 1]")
+    assert fleet.scores(IDS, {"user": [2.0]}, x=X) == LINEAR
 
 
 def test_a_sample_warms_up_a_model_that_rejects_made_up_values(switch):
@@ -265,6 +283,10 @@ def test_an_item_whose_score_is_nan_is_left_out(switch):
     (models.linear(), 'sample.x = [1, "2"]', "must be all numbers or all texts"),
     (models.share_of_list(), "", "State listwise = true"),
     (models.above_the_mean(["b", "n", 2], [1], ["b", "n"], [0, -1]), "", "depends on the other items"),
+    (plus_the_mean("b"), "sample.x = 1", "State listwise = true if it takes [batch, items, ...]"),
+    (plus_the_mean(4), "", "first dimension or the second"),
+    (plus_the_mean("b", 3), "column = 2", "first dimension or the second"),
+    (models.product_with_the_mean(["item", "list"]), "sample.x = 1", "first dimension or the second"),
     (models.linear(), 'inputs.x = ["a", "b", "c"]', "takes 2 values, which is too few for a, b, c"),
     (models.model([models.node("Transpose", ["x"], ["y"])], [("x", T.INT64, ["n", 2])],
                   [("y", T.INT64, [2, "n"])]), "", "is [2, 8] for 8 items"),

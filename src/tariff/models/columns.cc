@@ -43,13 +43,13 @@ auto VisitNumbers(const Column& column, const Visitor& visit) {
 }
 
 template <class To, class From>
-bool Fits(From value, bool exactly) {
+bool Fits(From value) {
   if constexpr (std::is_same_v<To, From>) {
     return true;
   } else if constexpr (!std::is_integral_v<To>) {
     const auto converted = static_cast<double>(static_cast<To>(value));
-    return exactly ? Exact{converted} == static_cast<Exact>(value)
-                   : std::isinf(converted) == std::isinf(value);
+    return std::is_integral_v<From> ? Exact{converted} == static_cast<Exact>(value)
+                                    : std::isinf(converted) == std::isinf(value);
   } else if constexpr (std::is_integral_v<From>) {
     return std::in_range<To>(value);
   } else {
@@ -103,12 +103,12 @@ std::string WhyNotConvertible(const Column& column, Element type) {
   if (is_text) return "";
   return VisitNumber(type, [&]<class To>(To /*type*/) {
     return VisitNumbers(column, [&](const auto& list) {
-      const auto misfit = std::ranges::find_if(list, [&](auto value) {
-        return !Fits<To>(value, column.ids) || (type == Element::kBool && value > 1);
-      });
-      return misfit == list.end() ? ""
-                                  : absl::StrCat("holds ", *misfit, ", which the model's ",
-                                                 IsReal(type) ? "real" : "whole", " numbers cannot");
+      const auto misfit = std::ranges::find_if(
+          list, [&](auto value) { return !Fits<To>(value) || (type == Element::kBool && value > 1); });
+      if (misfit == list.end()) return std::string();
+      const bool rounds = IsReal(type) && !column.ids && Fits<To>(static_cast<double>(*misfit));
+      return absl::StrCat("holds ", *misfit, ", which the model's ", IsReal(type) ? "real" : "whole",
+                          " numbers cannot", rounds ? "; send it in `doubles` if it may round" : "");
     });
   });
 }

@@ -16,7 +16,7 @@ struct Column {
   int width = 0;
   // It is of the context, so each item gets the same values.
   bool shared = false;
-  // Its `ints` hold the bits of unsigned numbers, which must not round.
+  // Its `ints` hold the bits of unsigned numbers.
   bool ids = false;
 };
 
@@ -28,8 +28,8 @@ bool IsUnknownBuiltIn(const std::string& name);
 absl::StatusOr<Column> FindColumn(const std::string& name, const v1::RankRequest& request,
                                   v1::Candidates& candidates);
 
-// Why the values cannot become this type, or nothing if they can. Ids, and whatever goes into a whole
-// number, must be exact. The rest may round, but not overflow.
+// Why the values cannot become this type, or nothing if they can. Only a real number may round, and only
+// to another. None may overflow.
 std::string WhyNotConvertible(const Column& column, Element type);
 
 // Writes the column's values for the candidates at `positions` into `tensor`. Those of the first start at

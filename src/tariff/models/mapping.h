@@ -67,6 +67,7 @@ class Mapping {
   bool whole() const { return spec_.listwise.value_or(true); }
   size_t axis() const { return axis_; }
   const std::vector<Input>& inputs() const { return inputs_; }
+  const Port& output() const { return output_; }
   // The input as a list from the context, if it has a length of its own. Otherwise null.
   const Input* AsOwnList(size_t index) const {
     return fixed_items_ == 0 ? as_context_[index].get() : nullptr;

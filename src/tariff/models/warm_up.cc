@@ -20,6 +20,8 @@ constexpr float kListEffect = 0.1F;
 constexpr float kRounding = 1e-3F;
 // Hardly any model has a number of classes that both this and the next number divide.
 constexpr int kTellingItems = 13;
+// More than the two classes that need no `column`.
+constexpr int kFewItems = 3;
 // More inputs than this are tried only one at a time.
 constexpr size_t kMostCombined = 8;
 
@@ -75,14 +77,45 @@ absl::StatusOr<Checked> RunTrials(absl::StatusOr<Mapping> made) {
   }
 }
 
-bool ScoresEachItem(ScorerSpec spec, const std::shared_ptr<Model>& model, const Mapping::Layout& layout) {
+// Scores so many items in one run, and then one fewer.
+absl::Status TryLayout(ScorerSpec spec, const std::shared_ptr<Model>& model, const Mapping::Layout& layout,
+                       int items) {
   if (layout.axis == 1) spec.batch_items.reset();
   const absl::StatusOr<Mapping> mapping = Mapping::Make(spec, model, layout);
-  return mapping.ok() && mapping->run_items().value_or(kTellingItems) >= kTellingItems &&
-         MadeUp(*mapping, kTellingItems).Score().ok() && MadeUp(*mapping, kTellingItems - 1).Score().ok();
+  if (!mapping.ok()) return mapping.status();
+  if (mapping->run_items().value_or(items) < items) return absl::OutOfRangeError("a run holds fewer items");
+  const absl::Status scored = MadeUp(*mapping, items).Score().status();
+  return scored.ok() ? MadeUp(*mapping, items - 1).Score().status() : scored;
+}
+
+bool ScoresEachItem(const ScorerSpec& spec, const std::shared_ptr<Model>& model,
+                    const Mapping::Layout& layout) {
+  return TryLayout(spec, model, layout, kTellingItems).ok();
 }
 
 bool IsOpen(const Port& port, size_t axis) { return axis < port.shape.size() && port.shape[axis] < 0; }
+
+bool AnyOpen(const Model& model, size_t axis) {
+  return std::ranges::any_of(model.signature().inputs, [&](const Port& port) { return IsOpen(port, axis); });
+}
+
+// For a model that does not state `listwise`, and has scored items as `rows`: whether it takes lists instead.
+// A model of [batch, items, ...] takes each row for a list of one, and no run can show that this is harmless.
+absl::StatusOr<bool> TakesLists(const Mapping& rows, const std::shared_ptr<Model>& model) {
+  const ScorerSpec& spec = rows.spec();
+  const Port& output = rows.output();
+  if (!AnyOpen(*model, 1) || (spec.column && output.shape.size() == 2 && IsOpen(output, 1))) return false;
+  // The list is short, since the model may limit its length, unless that could pass for columns.
+  const absl::Status as_list = TryLayout(spec, model, {1}, spec.column ? kTellingItems : kFewItems);
+  if (absl::IsUnavailable(as_list)) return as_list;
+  // Its batch is fixed at one, so the items can lie nowhere else.
+  if (as_list.ok() && !AnyOpen(*model, 0)) return true;
+  const bool several_lists = IsOpen(output, 1) && output.shape.front() > 1;
+  if (!as_list.ok() && !several_lists) return false;
+  return absl::FailedPreconditionError(
+      "its items may lie along the first dimension or the second. State listwise = true if it takes [batch, "
+      "items, ...], or listwise = false if no item's score depends on the other items");
+}
 
 Exact ListEffectIn(const Mapping::Layout& layout, const ScorerSpec& spec,
                    const std::shared_ptr<Model>& model) {
@@ -113,22 +146,16 @@ Mapping::Layout WithOwnLengths(size_t axis, const ScorerSpec& spec, const std::s
   return layout;
 }
 
-// An input of [?, ?, 8] may hold items with a history each, lists of items, or a list's items first and the
-// batch second. Many layouts give an output of the right size, so one that has `passed` is left only where
-// rows affect each other. Nothing if the one by the shapes, with the `likely` axis, stands.
+// Nothing if the layout by the shapes, with the `likely` axis, stands. That one may have `passed` its trials.
+// Lists of [?, ?, 8] have their batch first, unless runs show that its rows affect each other.
 std::optional<Mapping::Layout> FindLayout(const ScorerSpec& spec, const std::shared_ptr<Model>& model,
                                           size_t likely, bool passed) {
   const std::vector<Port>& inputs = model->signature().inputs;
-  const bool in_doubt = !passed || spec.listwise.value_or(false);
-  const bool may_hold_lists = in_doubt || (!spec.listwise && !spec.column);
-  const auto second_open = [](const Port& port) { return IsOpen(port, 1); };
   size_t axis = likely;
-  if ((may_hold_lists || likely == 1) && std::ranges::any_of(inputs, second_open) &&
+  if ((!passed || spec.listwise.value_or(false) || likely == 1) && AnyOpen(*model, 1) &&
       ScoresEachItem(spec, model, {1})) {
     Mapping::Layout lists = WithOwnLengths(1, spec, model);
-    const Exact effect = ListEffectIn(lists, spec, model);
-    const bool items_first = ListEffectIn({0}, spec, model) > 2 * effect + kRounding;
-    if (!items_first && (in_doubt || likely == 1 || inputs.size() == 1 || effect > kRounding)) return lists;
+    if (ListEffectIn({0}, spec, model) <= 2 * ListEffectIn(lists, spec, model) + kRounding) return lists;
     axis = 0;
   }
   Mapping::Layout rows{axis};
@@ -154,8 +181,13 @@ absl::StatusOr<Checked> WarmUp(const ScorerSpec& spec, const std::shared_ptr<Mod
   // This comes first, so that a server's first faults are not taken for a layout's.
   absl::StatusOr<Checked> checked = RunTrials(std::move(by_shapes));
   if (absl::IsUnavailable(checked.status())) return checked;
-  const std::optional<Mapping::Layout> layout =
-      FindLayout(spec, model, likely, checked.ok() && checked->warm());
+  const bool passed = checked.ok() && checked->warm();
+  if (passed && likely == 0 && !spec.listwise) {
+    const absl::StatusOr<bool> lists = TakesLists(checked->mapping, model);
+    if (!lists.ok()) return lists.status();
+    if (*lists) return RunTrials(Mapping::Make(spec, model, WithOwnLengths(1, spec, model)));
+  }
+  const std::optional<Mapping::Layout> layout = FindLayout(spec, model, likely, passed);
   return layout ? RunTrials(Mapping::Make(spec, model, *layout)) : std::move(checked);
 }
 

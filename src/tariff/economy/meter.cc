@@ -39,6 +39,12 @@ Duration RoundUp(double us) { return RoundDown(std::ceil(us) + 1); }
 
 }  // namespace
 
+Duration LongestRun(double allowance, double limit) {
+  const double pace = kWindowLimit * allowance;
+  const double by_window = limit * allowance * Micros(kWindow) - Spare(allowance);
+  return RoundDown(pace < 1 ? std::min(by_window, pace * Micros(kLongestLead) / (1 - pace)) : by_window);
+}
+
 void WindowMeter::SetAllowance(Time now, double allowance, Time asked_at, Time lapse) {
   Forget(now);
   const double before = this->allowance();
@@ -171,9 +177,7 @@ Time WindowMeter::WhenFits(Time now, double limit, Duration length) {
   if (Longest(now, limit, length) == length) return now;
   const double needed = Micros(length);
   const double lead = needed * std::max(0.0, 1 - pace());
-  if (needed + Spare(allowance()) > limit * allowance() * Micros(kWindow) ||
-      lead > pace() * Micros(kLongestLead))
-    return kNever;
+  if (length > LongestRun(allowance(), limit)) return kNever;
   Time fits = std::max(now, paid_at_ - kLongestLead + RoundUp(lead / pace()));
   Walk(now, limit, [&](const Corner& last, const Corner& corner) {
     if (last.room < needed && corner.room >= needed) {

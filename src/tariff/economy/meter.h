@@ -23,6 +23,9 @@ inline constexpr Duration kShortLease = FromMillis(120);
 // The most that a host may ask for. No run is longer than a window.
 constexpr Duration LongestLease(Duration deadline) { return std::min(deadline, kWindow) + kLongestLead; }
 
+// The longest run that a rested lane's meter allows.
+Duration LongestRun(double allowance, double limit);
+
 // One lane's exact spend over the trailing window. An allowance is a rate: a window may hold `limit` times
 // what accrued during it, where `limit` is at most kWindowLimit. So lanes whose allowances fit a budget at
 // every instant fit it in every window, however the allowances move. Queries assume that the lane is idle.

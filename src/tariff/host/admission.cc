@@ -109,7 +109,7 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
   WithdrawFailing(now, *job);
   if (!knows_places_) job->SplitAtDepths();
   if (lanes_.batch_items() > 0) job->LimitCalls(lanes_.batch_items(), PaceOf(*job));
-  const Duration longest = std::min(BoundRoom::Most(lanes_.allowance()), job->pipeline().deadline()) / 2;
+  const Duration longest = std::min(BoundRoom::Most(lanes_.pooled()), job->pipeline().deadline()) / 2;
   job->UseTrials(now, Compute{Millis(longest)}, paces_.Of(job->costs().key(0)));
   MeterStatements(now, job);
   if (trial) ProbeBaseline(now, *job);

@@ -110,8 +110,8 @@ Time TryRun(Time now, const Workload& work, Job& job) {
                                 wish.item};
   running.bound = wish.fixed + FromMillis(ready.item_bound.amount * static_cast<float>(items));
   const Time ends = permit.start + expected;
-  work.lanes.Run(now, permit.lane, std::move(running));
-  work.lanes.ExpectQuiet(permit.lane, QuietUntil(ends, job) - ends);
+  work.lanes.Run(now, permit.payers, std::move(running));
+  work.lanes.ExpectQuiet(permit.payers.front(), QuietUntil(ends, job) - ends);
   return now;
 }
 

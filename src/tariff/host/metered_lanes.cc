@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <span>
 
 namespace tariff {
 namespace {
@@ -22,6 +23,8 @@ constexpr Duration kLeastRun = FromMillis(2);
 constexpr double kLeastUnsaved = 0.02;
 // A call waits for room for items that take this many times its fixed part.
 constexpr int kItemsForFixed = 16;
+// A call has so many payers that each could run this many ahead of its pace. Fewer waste more of a window.
+constexpr int kCallsInHand = 3;
 // A lane takes a rest up to this long by itself, with its next call in hand.
 constexpr Duration kLongestRest = FromMillis(5);
 constexpr Compute kAwake{8};
@@ -52,6 +55,21 @@ Duration ItemsAt(double times, Time now, WindowMeter& window, const MeteredLanes
                        : std::max(Times(room - wish.fixed, 1 / times) - wish.item / 2, wish.item);
 }
 
+// When `count` of the times have come.
+Time WhenSoMany(int count, std::span<Time> times) {
+  if (count > std::ssize(times)) return kNever;
+  std::ranges::nth_element(times, times.begin() + count - 1);
+  return times[count - 1];
+}
+
+Duration PartOf(Duration whole, int payers) { return (whole + Duration(payers - 1)) / payers; }
+
+MeteredLanes::Wish PartOf(MeteredLanes::Wish wish, int payers) {
+  for (Duration* length : {&wish.fixed, &wish.items, &wish.item, &wish.baselines})
+    *length = PartOf(*length, payers);
+  return wish;
+}
+
 }  // namespace
 
 MeteredLanes::MeteredLanes(Lanes& lanes) : lanes_(lanes), states_(lanes.count()), idle_(lanes.count()) {
@@ -74,10 +92,11 @@ void MeteredLanes::SetAllowance(Time now, double allowance) {
   for (int lane = 0; lane < count(); ++lane) {
     State& state = states_[lane];
     // Not even a baseline may run on past what a window can now hold.
-    if (state.running && state.running->limit > Times(kWindow, kWindowLimit * allowance))
+    if (state.running &&
+        state.running->limit / std::ssize(state.payers) > Times(kWindow, kWindowLimit * allowance))
       Interrupt(now, lane);
     // What still runs after the lapse is the end of a call that a pause held up.
-    if (!state.running || Lapsed(now) || allowance > state.window.allowance())
+    if (state.idle() || Lapsed(now) || allowance > state.window.allowance())
       state.window.SetAllowance(now, allowance, now, lapse_);
   }
   Repace(now);
@@ -112,7 +131,7 @@ void MeteredLanes::KeepForBaselines(Time now, double share) {
 bool MeteredLanes::HasRoom(Time now, Duration length) {
   return std::ranges::any_of(states_, [&](State& state) {
     const Time from = state.Metered(now);
-    const Duration all = length + (state.running ? state.running->expected : Duration::zero());
+    const Duration all = length + state.pays;
     return state.window.Longest(from, kWindowLimit, all) == all &&
            state.window.PaidAt(from, all) < now + longest_lease_;
   });
@@ -189,30 +208,31 @@ Duration MeteredLanes::RoomForBound(Time now, const State& state, const Wish& wi
   return std::min(std::max(Times(fair, state.whole_pacer.Overdrawn(now)), item) + wish.fixed, most);
 }
 
-Duration MeteredLanes::ItemsAtWorst(Time now, State& state, const Wish& wish) {
+Duration MeteredLanes::ItemsAtWorst(Time now, State& state, const Wish& wish, int payers) {
   // Baselines are spread over as many calls as the allowance pays for in their time. A window that is nearly
   // full shows that they need it themselves.
   const double unspent = allowance_ - Seconds(state.window.Spent(now)) / Seconds(kWindow);
   const double spare =
-      Micros(wish.baselines_by - now) * std::clamp(unspent / kNearlyFull, 0.0, allowance_) * count();
+      Micros(wish.baselines_by - now) * std::clamp(unspent / kNearlyFull, 0.0, allowance_) * count() / payers;
   const double calls = (spare - Micros(wish.baselines)) / Micros(wish.fixed + Duration(1));
   return std::max(ItemsAt(wish.worst_times, now, state.window, wish),
                   Times(wish.baselines, 1 / std::max(calls, 1.0)));
 }
 
-MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
+MeteredLanes::Permit MeteredLanes::AskLane(Time now, int lane, const Wish& wish, int payers) {
   State& state = states_[lane];
+  const Duration least_run = PartOf(kLeastRun, payers);
   const Duration length = wish.fixed + wish.items;
   // Slivers cost a wake-up or a call each, so a call waits for room for a fair run, and always for a slow
   // item.
   const Duration fair = std::min(kItemsForFixed * wish.fixed, Times(kWindow, kSpareShare * allowance_));
-  const Duration run = std::min(wish.items, kLeastRun + fair);
+  const Duration run = std::min(wish.items, least_run + fair);
   const Duration least = wish.fixed + std::max(interruptible() ? run : Times(run, kOverrun) + Duration(2),
                                                Times(wish.item, kOverrun));
   Time fits = state.window.WhenFits(now, Limit(wish.optional), least);
   const double slowdown = headroom_.Slowdown(now, wish.optional);
-  const Duration shortest =
-      std::max(std::min(wish.optional ? Times(run, 1 / kOverrun) : run, headroom_.longest_call()), wish.item);
+  const Duration shortest = std::max(
+      std::min(wish.optional ? Times(run, 1 / kOverrun) : run, headroom_.longest_call() / payers), wish.item);
   if (slowdown > 1) {
     const Duration room = headroom_.Room(now, wish.fixed + shortest, wish.optional);
     fits = std::max(fits, state.window.WhenFits(now, kWindowLimit, room));
@@ -229,7 +249,7 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
     return {.start = now + kLeaseRetry};
   }
   // A call that runs far past its estimate comes back early, so that the host can decide again.
-  Duration wanted = std::max(least, wish.fixed + Times(wish.items, kOverrun) + kLeastRun);
+  Duration wanted = std::max(least, wish.fixed + Times(wish.items, kOverrun) + least_run);
   if (wish.optional) {
     const Duration paced = std::max(least, state.pacer.Longest(start, wanted) + length / 4);
     wanted = interruptible() ? paced : std::min(wanted, Times(paced, kOverrun));
@@ -237,22 +257,68 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
   const Duration limit = std::min(leased, state.window.Longest(now, Limit(wish.optional), wanted));
   Duration items = interruptible() ? limit : Times(limit - wish.fixed, 1 / kOverrun);
   if (slowdown > 1) {
-    const Duration room = state.window.Longest(now, kWindowLimit, Times(length, slowdown) + kLeastRun);
+    const Duration room = state.window.Longest(now, kWindowLimit, Times(length, slowdown) + least_run);
     // A shared call can leave requests for the next.
-    const Duration fewest = batch_items() > 0 ? std::min(shortest, kLeastRun) : shortest;
+    const Duration fewest = batch_items() > 0 ? std::min(shortest, least_run) : shortest;
     items = std::min(items, std::max(fewest, Times(room, 1 / slowdown) - wish.fixed));
   }
-  if (batch_items() > 0) items = std::min(items, headroom_.LongestShared(now));
-  if (wish.worst_times > kOverrun) items = std::min(items, ItemsAtWorst(now, state, wish));
+  if (batch_items() > 0) items = std::min(items, headroom_.LongestShared(now) / payers);
+  if (wish.worst_times > kOverrun) items = std::min(items, ItemsAtWorst(now, state, wish, payers));
   if (const double times = slow_spell_.Times(wish.scorer, wish.exact_item); times > 1)
     items = std::min(items, ItemsAt(times, now, state.window, wish));
   items = std::min(wish.items, items);
   // An interruptible lane stops at its limit, whatever its items take.
   const bool bounded = wish.bound_times > kOverrun && !interruptible();
-  const Duration whole = wish.fixed + Times(wish.items, std::max(wish.bound_times, kOverrun)) + kLeastRun;
+  const Duration whole = wish.fixed + Times(wish.items, std::max(wish.bound_times, kOverrun)) + least_run;
   const Duration bound =
       bounded ? state.window.Longest(now, kWindowLimit, whole) - wish.fixed : Duration::max();
-  return {lane, start, items, limit, bound};
+  return {{lane}, start, items, limit, bound};
+}
+
+int MeteredLanes::PayersFor(Time now, Duration room) const {
+  const Duration most = LongestRun(allowance_, kOptionalLimit);
+  if (kCallsInHand * room <= most || allowance_ <= 0) return 1;
+  const double needed = Micros(room) / std::max(Micros(most), 1.0);
+  // Beyond what it needs, it leaves lanes for as many calls at once as spend the allowance.
+  const int working = std::max(Working(now), 1);
+  const int spared = working / std::max(Width(now), 1);
+  const double wanted = std::max(needed, std::min<double>(kCallsInHand * needed, spared));
+  return static_cast<int>(std::ceil(std::min<double>(wanted, working)));
+}
+
+MeteredLanes::Permit MeteredLanes::AskLanes(Time now, int first, const Wish& wish) {
+  // A call that can be cut should still spend more on its items than on itself.
+  const Duration least =
+      wish.fixed + Times(std::max(wish.item, std::min(wish.items, wish.fixed + kLeastRun)), kOverrun);
+  const int payers = PayersFor(now, least);
+  const Wish part = PartOf(wish, payers);
+  Permit all{{}, now, Duration::max(), Duration::max(), Duration::max()};
+  absl::InlinedVector<Time, 16> retries;
+  const auto from = static_cast<size_t>(std::ranges::lower_bound(idle_, first) - idle_.begin());
+  for (size_t offset = 0; offset < idle_.size() && std::ssize(all.payers) < payers; ++offset) {
+    const int lane = idle_[(from + offset) % idle_.size()];
+    Permit permit = AskLane(now, lane, part, payers);
+    if (!permit) {
+      retries.push_back(permit.start);
+      continue;
+    }
+    if (payers == 1) return permit;
+    all.payers.push_back(lane);
+    all.start = std::max(all.start, permit.start);
+    all.items = std::min({all.items, permit.items * payers, wish.items});
+    all.limit = std::min(all.limit, permit.limit * payers);
+    if (permit.bound != Duration::max()) all.bound = std::min(all.bound, permit.bound * payers);
+  }
+  if (const int lacking = payers - static_cast<int>(all.payers.size()); lacking > 0)
+    return {.start = WhenSoMany(lacking, retries)};
+  // Several lanes may pay for a call sooner than it ends, which must be within the lease too.
+  if (all.start + least > lapse_) {
+    wish_ = std::max(wish_, all.start + least);
+    return {.start = now + kLeaseRetry};
+  }
+  all.limit = std::min(all.limit, lapse_ - all.start);
+  all.items = std::min(all.items, all.limit - wish.fixed);
+  return all;
 }
 
 Duration MeteredLanes::Allowed(Time now) const {
@@ -300,26 +366,20 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
   Compute most = states_[best].pacer.Balance(now) + kAwake * static_cast<float>(allowance_);
   for (const int lane : idle_) {
     const Compute balance = states_[lane].pacer.Balance(now);
-    if (states_[best].running || balance > most) std::tie(best, most) = std::pair(lane, balance);
+    if (!states_[best].idle() || balance > most) std::tie(best, most) = std::pair(lane, balance);
   }
-  Time retry_at = kNever;
-  const auto first = static_cast<size_t>(std::ranges::lower_bound(idle_, best) - idle_.begin());
-  for (size_t offset = 0; offset < idle_.size(); ++offset) {
-    const int lane = idle_[(first + offset) % idle_.size()];
-    const Permit permit = Ask(now, lane, wish);
-    if (permit) {
-      const Duration length = wish.fixed + permit.items;
-      const std::shared_ptr<const Job> holder = Holder();
-      const bool room = length <= RoomAfterOverrun(now).value_or(length) &&
-                        (holder == nullptr || RoomBeside(now, *holder, held_.length, length));
-      return room ? permit : Permit{.start = now + kOverrunRetry};
-    }
-    retry_at = std::min(retry_at, permit.start);
-  }
-  return {.start = retry_at};
+  Permit permit = AskLanes(now, best, wish);
+  if (!permit) return permit;
+  const Duration length = wish.fixed + permit.items;
+  const std::shared_ptr<const Job> holder = Holder();
+  const bool room = length <= RoomAfterOverrun(now).value_or(length) &&
+                    (holder == nullptr || RoomBeside(now, *holder, held_.length, length));
+  if (!room) return {.start = now + kOverrunRetry};
+  return permit;
 }
 
-void MeteredLanes::Run(Time now, int lane, Running running) {
+void MeteredLanes::Run(Time now, const Payers& payers, Running running) {
+  const int lane = payers.front();
   Call call{running.scorer, {}, running.start, running.limit};
   // A lane may put any time past the limit down to a pause of the process, and not charge it.
   if (!interruptible()) call.limit = std::max(call.limit, running.bound);
@@ -329,10 +389,24 @@ void MeteredLanes::Run(Time now, int lane, Running running) {
   if (running.parts.back().optional) headroom_.OnOptionalCall(now);
   const Span span{lane, running.optional(), running.start, running.expected, running.start + running.limit};
   spans_.insert(std::ranges::lower_bound(spans_, lane, {}, &Span::lane), span);
-  idle_.erase(std::ranges::lower_bound(idle_, lane));
+  for (const int payer : payers) {
+    idle_.erase(std::ranges::lower_bound(idle_, payer));
+    states_[payer].pays_from = running.start;
+    states_[payer].pays = running.expected / std::ssize(payers);
+  }
+  states_[lane].payers = payers;
   first_limit_ = std::min(first_limit_, span.limit);
   states_[lane].running = std::move(running);
   lanes_.Run(now, lane, std::move(call));
+}
+
+void MeteredLanes::Charge(State& state, const BatchResult& first, Duration took, int payers) const {
+  const Duration part = PartOf(took, payers);
+  // No part leaves its window before the call's end does.
+  state.window.Record(first.started, part, first.uncharged + took - part);
+  state.pacer.Record(first.started, part);
+  state.whole_pacer.Record(first.started, part);
+  NoteOwed(state, first.started, part);
 }
 
 std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, const CallResult& result) {
@@ -341,19 +415,21 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
   Duration took{};
   for (const BatchResult& part : result) took += part.took;
   if (took > Duration::zero()) {
-    state.window.Record(result.front().started, took, result.front().uncharged);
-    state.pacer.Record(result.front().started, took);
-    state.whole_pacer.Record(result.front().started, took);
+    for (const int payer : state.payers)
+      Charge(states_[payer], result.front(), took, static_cast<int>(state.payers.size()));
     if (batch_items() > 0) state.busy_pacer.Record(state.running->start, now - state.running->start);
-    NoteOwed(state, result.front().started, took);
     NoteDuty(now, now - state.running->start, took);
     overran_by_ = std::max(took - state.running->limit, Duration::zero());
     if (overran_by_ >= kLeastOverrun) overran_at_ = now;
     if (!interruptible()) NoteOverrun(now, *state.running, took);
   }
-  state.window.SetAllowance(now, allowance_, changed_at_, lapse_);
+  for (const int payer : state.payers) {
+    states_[payer].window.SetAllowance(now, allowance_, changed_at_, lapse_);
+    states_[payer].pays_from = kNever;
+    states_[payer].pays = {};
+    idle_.insert(std::ranges::lower_bound(idle_, payer), payer);
+  }
   spans_.erase(std::ranges::lower_bound(spans_, lane, {}, &Span::lane));
-  idle_.insert(std::ranges::lower_bound(idle_, lane), lane);
   if (state.running->start + state.running->limit == first_limit_) {
     first_limit_ = kNever;
     for (const Span& span : spans_) first_limit_ = std::min(first_limit_, span.limit);
@@ -487,13 +563,13 @@ Compute MeteredLanes::ForBaselines(Time now, Duration span, Compute enough) {
     if (Millis(available) > enough.amount) break;
     const Time from = state.Metered(now);
     // After a stall, its call may have ended long ago.
-    const Duration ran = state.running ? std::min(now - from, state.running->expected) : Duration::zero();
+    const Duration ran = std::min(now - from, state.pays);
     available += std::clamp(state.window.Available(from, kWindowLimit, now - from + span) - ran,
                             Duration::zero(), span);
   }
   if (std::optional<Duration> room = RoomBesideHung(now)) {
     for (const State& state : states_) {
-      if (!state.running) *room += state.window.Spent(now) - state.window.Spent(now + span);
+      if (state.idle()) *room += state.window.Spent(now) - state.window.Spent(now + span);
     }
     available = std::clamp(*room, Duration::zero(), available);
   }
@@ -542,18 +618,23 @@ Time MeteredLanes::RestedAt(Time now) const {
 Duration MeteredLanes::Blocked(Time now, Duration length) {
   length += std::min(Times(length, kOverrun - 1), Times(kWindow, kSpareShare * allowance_));
   if (length > RoomBesideHung(now).value_or(length)) return kWindow / 4;
-  Time ready = running() > 0 ? now : now + kWindow;
-  for (auto state = states_.begin(); state != states_.end() && ready > now; ++state) {
-    ready = std::min(ready, state->window.WhenFits(now, kWindowLimit, length));
+  if (running() > 0) return {};
+  const int payers = PayersFor(now, length);
+  int lacking = payers;
+  absl::InlinedVector<Time, 16> later;
+  for (State& state : states_) {
+    const Time fits = state.window.WhenFits(now, kWindowLimit, PartOf(length, payers));
+    if (fits > now) later.push_back(fits);
+    if (fits <= now && --lacking == 0) return {};
   }
-  return ready - now;
+  return std::min(WhenSoMany(lacking, later), now + kWindow) - now;
 }
 
 Time MeteredLanes::HungAt(Duration patience, Time by) const {
   // A hung call counts as spend, and this many fill the host's window.
   const int filling = std::max(
       static_cast<int>(std::ceil(kWindowLimit * allowance_ * count() - Seconds(kOverrunRepeats))), 1);
-  if (running() < std::min(filling, count())) return kNever;
+  if (AnyIdle() && running() < filling) return kNever;
   // Any such number of calls includes one of the oldest `filling`.
   const auto young = [&](const Span& span) { return span.start + kWindow > by; };
   if (AnyIdle() && std::all_of(spans_.begin() + filling - 1, spans_.end(), young)) return kNever;
@@ -565,7 +646,7 @@ Time MeteredLanes::HungAt(Duration patience, Time by) const {
     all_at = std::max(all_at, hung_at);
     filled_at.push_back(std::max(hung_at, state.running->start + kWindow));
   }
-  if (filling >= count()) return all_at;
+  if (filling >= count() || filling > running()) return all_at;
   std::ranges::nth_element(filled_at, filled_at.begin() + filling - 1);
   return std::min(AnyIdle() ? kNever : all_at, filled_at[filling - 1]);
 }

@@ -14,9 +14,10 @@ namespace tariff {
 
 // A host's lanes behind their meters. Nothing runs but through here, so the allowance holds whatever the
 // prices and estimates say. Each lane has an equal part of it, and the parts' limits add up to the host's.
-// An item may take far longer than expected and cannot be stopped, so the host as a whole leaves room for
-// that: optional work has only as many lanes at once as the allowance needs, and all lanes make up for an
-// overrun. Where whole calls cannot be stopped, each lane also keeps Headroom.
+// A call that is too long for one part is charged evenly to several lanes, its payers. One of them runs it,
+// and the others stay idle meanwhile. An item may take far longer than expected and cannot be stopped, so the
+// host as a whole leaves room for that: optional work has only as many lanes at once as the allowance needs,
+// and all lanes make up for an overrun. Where whole calls cannot be stopped, each lane also keeps Headroom.
 class MeteredLanes {
  public:
   // A call that the host would like to make. Its length is `fixed` plus `items`, and it can be cut to one
@@ -37,17 +38,19 @@ class MeteredLanes {
     Compute exact_item{};
     ScorerKey scorer{};
   };
-  // Leave for a call from `start`, with items that are expected to take `items`. Without a lane, `start` is
+  // The first of them runs the call.
+  using Payers = absl::InlinedVector<int, 4>;
+  // Leave for a call from `start`, with items that are expected to take `items`. Without payers, `start` is
   // when to ask again: kNever if that depends on a call ending.
   struct Permit {
-    int lane = -1;
+    Payers payers{};
     Time start = kNever;
     Duration items{};
     Duration limit{};
     // The upper bounds of its items may add up to this. It has one item in any case.
     Duration bound{};
 
-    explicit operator bool() const { return lane >= 0; }
+    explicit operator bool() const { return !payers.empty(); }
   };
   struct Part {
     std::shared_ptr<Job> job;
@@ -114,6 +117,8 @@ class MeteredLanes {
   const Headroom& headroom() const { return headroom_; }
   // The part of the allowance that optional work may use.
   double paced() const { return allowance_ * headroom_.paced() * std::min(unsaved_, for_depth_); }
+  // The share of one lane's time that the payers of a call can have together.
+  double pooled() const { return std::min(allowance_ * count(), 1.0); }
   // When the first allowance leaves room.
   Time usable_from() const { return usable_from_; }
   int count() const { return static_cast<int>(states_.size()); }
@@ -127,7 +132,7 @@ class MeteredLanes {
 
   Permit Ask(Time now, const Wish& wish);
   // `running` keeps to what Ask has just permitted.
-  void Run(Time now, int lane, Running running);
+  void Run(Time now, const Payers& payers, Running running);
   void ExpectQuiet(int lane, Duration after) { lanes_.ExpectQuiet(lane, after); }
   // Null if the lane was idle.
   std::optional<Running> Finish(Time now, int lane, const CallResult& result);
@@ -186,14 +191,20 @@ class MeteredLanes {
     // another process. Such lanes may never spend their allowance, and would seem rested however busy they
     // are. It holds nothing back.
     Pacer busy_pacer;
+    // The call on this lane, and its payers.
     std::optional<Running> running;
+    Payers payers;
+    // The start of the call that this lane pays for, or kNever, and its part of the expected time.
+    Time pays_from = kNever;
+    Duration pays{};
     // What is still owed for a call that was more than a whole window's allowance, as of `owed_at`. The
     // window and the pacer would forget it.
     Duration owed{};
     Time owed_at = kLongAgo;
 
     // Its meters know nothing of a running call, so they are asked about the time before it.
-    Time Metered(Time now) const { return running ? std::min(now, running->start) : now; }
+    Time Metered(Time now) const { return std::min(now, pays_from); }
+    bool idle() const { return pays_from == kNever; }
   };
 
   // What is asked of every running call on most events, side by side so that a pass is quick.
@@ -214,12 +225,18 @@ class MeteredLanes {
   Time RepaidAt(const State& state) const;
   void NoteOwed(State& state, Time start, Duration took) const;
   void Repace(Time now);
-  Permit Ask(Time now, int lane, const Wish& wish);
+  // How many lanes pay for a call that needs this much room.
+  int PayersFor(Time now, Duration room) const;
+  // For the lane's part of a call that has so many `payers`.
+  Permit AskLane(Time now, int lane, const Wish& wish, int payers);
+  // Joins the permits of that many idle lanes, from the `first` on.
+  Permit AskLanes(Time now, int first, const Wish& wish);
+  void Charge(State& state, const BatchResult& first, Duration took, int payers) const;
   // What the lane's window must have room for, if the upper bound of a call of `run` asks for more than its
   // mean.
   Duration RoomForBound(Time now, const State& state, const Wish& wish, Duration run);
   // The most items that the lane's window could hold in their worst case, unless baselines need more.
-  Duration ItemsAtWorst(Time now, State& state, const Wish& wish);
+  Duration ItemsAtWorst(Time now, State& state, const Wish& wish, int payers);
   // The lane time that the last window was allowed. After a cut, that is more than a window will be.
   Duration Allowed(Time now) const;
   // The room that the lanes' windows together have for a call, if one has overrun and this one may too.
@@ -259,7 +276,7 @@ class MeteredLanes {
   double fell_from_ = 0;
   Time lapse_ = kLongAgo;
   Time wish_ = kLongAgo;
-  // Each lane is in one of these two. Both are in the order of the lanes.
+  // Each lane is in one of these two, unless it pays for another's call. Both are in the order of the lanes.
   std::vector<Span> spans_;
   std::vector<int> idle_;
   Time first_limit_ = kNever;

@@ -52,7 +52,7 @@ void Scheduler::SetTerms(Time now, Duration deadline, Duration shortest, Price f
 // The meter wants room for half as much again, beside what has run.
 void Scheduler::AgePace(Time now, Pace& pace) {
   if (now >= saves_until_) lanes_.Save(now, 0);
-  const double allowance = lanes_.allowance() > 0 ? lanes_.allowance() : 1;
+  const double allowance = lanes_.allowance() > 0 ? lanes_.pooled() : 1;
   pace.Age(now, FromSeconds(Seconds(kWindow) * allowance / 2));
 }
 

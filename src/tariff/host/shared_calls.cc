@@ -343,7 +343,7 @@ Time Planner::TryRun(std::span<const Waiting> jobs, const Queue& queue, bool wit
     if (waiting.job == pressed) filling.KeepSlackOf(*pressed);
   }
   MeteredLanes::Running call = std::move(filling).Take();
-  if (!call.parts.empty()) lanes_.Run(now_, permit.lane, std::move(call));
+  if (!call.parts.empty()) lanes_.Run(now_, permit.payers, std::move(call));
   return now_;
 }
 

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import subprocess
 import threading
 from contextlib import closing
@@ -76,6 +77,31 @@ def test_the_stores_members_change_only_by_the_manuals_steps(own, _servers):
         change("pin")
         assert "0.00125" in cluster.sh("tariff policy show" + access)
         assert "5/5" in cluster.sh("kubectl -n ranking get statefulset east-store")
+        assert "Forbidden" in cluster.sh("helm -n ranking rollback east 1 2>&1 || true")
+        assert "5/5" in cluster.sh("kubectl -n ranking get statefulset east-store")
+        assert cluster.crashes == []
+
+
+@isolated
+def test_coordinators_that_were_installed_without_volumes_get_them_by_the_charts_advice(own, _servers):
+    secrets, install, upgrade, request = STEPS
+    few = " --set store.replicas=1,coordinator.replicas=2,matcher.replicas=1,gateway.replicas=1"
+    # As in 0.4.0, coordinators claim nothing, and the store's claim names no members.
+    earlier = shutil.copytree(ROOT / "deploy/helm/tariff", own.folder / "earlier") / "templates"
+    for file, old, new in (
+        ("coordinator.yaml", 'include "tariff.howToClaim" .', "true"),
+        ("store.yaml", '"claimNotes"', '"unused"'),
+    ):
+        (earlier / file).write_text((earlier / file).read_text().replace(old, new))
+    claims = "kubectl -n ranking get pods -o jsonpath={..claimName}"
+    with empty_cluster(own) as cluster:
+        cluster.sh(secrets + install.strip().replace("deploy/helm/tariff", "./earlier") + few)
+        advice = re.search(r"`(kubectl .*?)`", cluster.sh(upgrade.strip() + few))[1]
+        assert "coordinator" not in cluster.sh(claims)
+        assert "kubectl" not in cluster.sh(f"{advice}\n{upgrade.strip()}{few}")
+        assert cluster.sh(claims).count("data-east-coordinator") == 2
+        wait_for(lambda: list(own.folder.glob("pods/east-coordinator-0/var/lib/tariff/*/*.version")), "a copy")
+        cluster.sh(request)
         assert cluster.crashes == []
 
 

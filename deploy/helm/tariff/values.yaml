@@ -39,6 +39,9 @@ coordinator:
   replicas: 3
   # HOST:PORT of each coordinator of the other regions.
   otherRegions: []
+  # Of each one's volume. The class is the store's if it is empty.
+  size: 1Gi
+  storageClass: ""
   resources: {requests: {cpu: 1, memory: 512Mi}}
 matcher:
   replicas: 2

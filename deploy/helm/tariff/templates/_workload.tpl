@@ -80,6 +80,31 @@ volumes:
   {{- end }}
 {{- end }}
 
+{{/* A volume named `data` for each pod of a StatefulSet. The dict may have `claimNotes`, which become its annotations. */}}
+{{- define "tariff.claim" -}}
+volumeClaimTemplates:
+  - metadata:
+      name: data
+      {{- with .claimNotes }}
+      annotations: {{ toJson . }}
+      {{- end }}
+    spec:
+      accessModes: [ReadWriteOnce]
+      resources: {requests: {storage: {{ default "1Gi" .values.size }}}}
+      {{- with default .root.Values.store.storageClass .values.storageClass }}
+      storageClassName: {{ . }}
+      {{- end }}
+{{- end }}
+
+{{/* Takes the chart's context. What to do if the running coordinators have no volumes, or nothing. */}}
+{{- define "tariff.howToClaim" -}}
+{{- with lookup "apps/v1" "StatefulSet" .Release.Namespace (print .Release.Name "-coordinator") }}
+{{- if not .spec.volumeClaimTemplates -}}
+The coordinators have no volumes, so a change that the store loses can go unnoticed. Run `kubectl -n {{ .metadata.namespace }} delete statefulset {{ .metadata.name }} --cascade=foreground`, and upgrade again at once. The fleet serves meanwhile.
+{{- end }}
+{{- end }}
+{{- end }}
+
 {{/* Members must find each other before any is ready. */}}
 {{- define "tariff.headless" -}}
 apiVersion: v1

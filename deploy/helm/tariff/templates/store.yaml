@@ -24,6 +24,10 @@
       (printf "--listen=$(POD_NAME).%s:7400" (include "tariff.domain" $it))
       (print "--members=" (include "tariff.store" $))
       (ternary "--new" "" .new))) }}
+{{- /* A claim cannot change, so Kubernetes itself then rejects other members, also in a rollback. 0.4.0's has no note. */}}
+{{- if or (not $running) (first $running.spec.volumeClaimTemplates).metadata.annotations }}
+{{- $_ = set $it "claimNotes" (dict "tariff/members" (include "tariff.store" $ | splitList "," | sortAlpha | join ",")) }}
+{{- end }}
 apiVersion: apps/v1
 kind: StatefulSet
 {{ include "tariff.metadata" $it }}
@@ -32,14 +36,7 @@ spec:
   serviceName: {{ $.Release.Name }}-store
   podManagementPolicy: Parallel
   minReadySeconds: 5
-  volumeClaimTemplates:
-    - metadata: {name: data}
-      spec:
-        accessModes: [ReadWriteOnce]
-        resources: {requests: {storage: {{ .size }}}}
-        {{- with .storageClass }}
-        storageClassName: {{ . }}
-        {{- end }}
+  {{- include "tariff.claim" $it | nindent 2 }}
   {{- include "tariff.pods" $it | nindent 2 }}
 ---
 {{ include "tariff.headless" $it }}

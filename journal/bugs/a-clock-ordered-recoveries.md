@@ -6,8 +6,11 @@
 
 **Cause.** The highest generation founded, and a recovery takes its generation from the clock.
 
-**Fix.** A generation lists the recoveries behind it. If the highest lacks one that another member has, it founds only if a majority is part of it. Otherwise the guards wait. A majority alone would not do, since a member can return with an old disk. So a loss now takes both a wrong clock and such a disk, after two such recoveries, and the losing folder is kept.
+**Fix.** A generation lists the recoveries behind it. If the highest lacks one that another member has, it founds only if it is known to be the later. Otherwise the guards wait.
 
-**Cost.** An operator must move a folder away where the guards wait.
+Our first fix took a majority and a higher generation together for proof. Reading showed that a fast clock and one old disk defeat that. But any two recoveries share a member, since each needs a majority.
+So each now records its members' boot ids and steady clocks, and only two readings of one boot order them. To wait always would be simpler, but would stop a store whose only fault was two lost disks.
 
-**Test.** `Recoveries.AHigherGenerationAlone*`.
+**Cost.** An operator must move a folder away where the guards wait, as they now do if the shared member has rebooted.
+
+**Test.** `Recoveries.*`.

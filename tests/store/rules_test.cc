@@ -575,27 +575,54 @@ TEST(Rules, AGenerationWithoutALeaderStandsWhereItsOriginStood) {
   EXPECT_EQ(PositionOf(founding, 2, 4).generation(), 7);
 }
 
-// Three waiting members, each with a generation and the recoveries behind it. The first has the highest.
-Action DecideAfter(const std::vector<std::pair<uint64_t, std::vector<uint64_t>>>& logs) {
+// The generation that follows a recovery, whose members took the order at these times.
+wire::LogPosition Recovered(uint64_t generation, const std::map<std::string, int64_t>& uptimes,
+                            const wire::LogPosition& from = {}) {
   View view;
-  for (const auto& [generation, recoveries] : logs) {
+  *view.self.mutable_position() = from;
+  for (const auto& [boot, ms] : uptimes) {
+    Report& report = view.self.accepts_loss() ? view.peers.emplace_back() : view.self;
+    report.set_accepts_loss(true);
+    report.mutable_ordered_at()->set_boot(boot);
+    report.mutable_ordered_at()->set_ms(ms);
+  }
+  View later;
+  *later.self.mutable_position() = PositionOf(NextFounding(view, generation, generation), 2, 9);
+  return PositionOf(NextFounding(later, generation + 1, generation + 1), 2, 9);
+}
+
+// Of three waiting members. The first has the highest generation.
+Action::Kind DecideAfter(const std::vector<wire::LogPosition>& logs) {
+  View view;
+  for (const wire::LogPosition& log : logs) {
     Report& report = view.self.has_position() ? view.peers.emplace_back() : view.self;
     for (const char* member : {"0", "1", "2"}) report.add_members(member);
     report.set_address(std::to_string(view.peers.size()));
     report.set_phase(Report::WAITING);
-    wire::Founding founding;
-    founding.set_generation(generation);
-    founding.mutable_recoveries()->Add(recoveries.begin(), recoveries.end());
-    *report.mutable_position() = PositionOf(founding, 2, 9);
+    *report.mutable_position() = log;
   }
-  return Decide(view);
+  return Decide(view).kind;
 }
 
 TEST(Recoveries, AHigherGenerationAloneDoesNotUndoOneThatItKnowsNothingOf) {
-  EXPECT_EQ(DecideAfter({{900, {1}}, {500, {2}}, {500, {2}}}).kind, Action::kWait);
-  EXPECT_EQ(DecideAfter({{900, {}}, {900, {}}, {500, {2}}}).kind, Action::kWait);
-  EXPECT_EQ(DecideAfter({{900, {2}}, {900, {2}}, {500, {1}}}).kind, Action::kFound);
-  EXPECT_EQ(DecideAfter({{900, {1, 2}}, {500, {1}}, {3, {}}}).kind, Action::kFound);
+  const wire::LogPosition lower = Recovered(500, {{"b", 20}, {"c", 1}});
+  wire::LogPosition plain;
+  plain.set_generation(600);
+  EXPECT_EQ(DecideAfter({Recovered(900, {{"a", 30}, {"b", 10}}), lower, lower}), Action::kWait);
+  EXPECT_EQ(DecideAfter({plain, plain, lower}), Action::kWait);
+  EXPECT_EQ(DecideAfter({Recovered(900, {{"d", 1}, {"e", 1}}, lower), lower, plain}), Action::kFound);
+}
+
+// The second member was in both, and may have got back its disk of the earlier one.
+TEST(Recoveries, NeitherAClockNorAMajorityOrdersTwo) {
+  const auto beside = [](const std::string& boot, int64_t ms) {
+    const wire::LogPosition higher = Recovered(900, {{"a", 99}, {boot, ms}});
+    return DecideAfter({higher, higher, Recovered(500, {{"b", 20}, {"", 1}})});
+  };
+  EXPECT_EQ(beside("b", 10), Action::kWait);
+  EXPECT_EQ(beside("b, rebooted", 30), Action::kWait);
+  EXPECT_EQ(beside("", 30), Action::kWait);
+  EXPECT_EQ(beside("b", 30), Action::kFound);
 }
 
 }  // namespace

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <chrono>
+#include <fstream>
+
 #include "absl/random/random.h"
 #include "absl/time/clock.h"
 #include "tariff/net/errands.h"
@@ -32,6 +35,13 @@ constexpr Duration kOrderLasts = 60s;
 constexpr Duration kDoubtLasts = 5s;
 // Time for a leader to hand over.
 constexpr Duration kGrace = 2s;
+
+wire::Uptime ReadUptime() {
+  wire::Uptime uptime;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> *uptime.mutable_boot();
+  uptime.set_ms(std::chrono::steady_clock::now().time_since_epoch() / 1ms);
+  return uptime;
+}
 
 // How long a value has stayed the same.
 template <class T>
@@ -391,6 +401,7 @@ class Guard {
     order_ = std::move(order);
     order_ends_ = ends;
     self_.set_accepts_loss(order_.has_recover());
+    *self_.mutable_ordered_at() = ReadUptime();
     *self_.mutable_excused() = order_.recover().without();
     self_.set_has_backup(order_.has_restore());
     DrawTicket();

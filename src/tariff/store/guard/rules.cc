@@ -87,20 +87,23 @@ const Report& Founder(std::vector<const Report*> all) {
   return **std::ranges::max_element(all, Yields);
 }
 
-// A recovery goes on without some members, and so without what they have recovered meanwhile. Only clocks
-// order two such generations, so the higher one founds only if a majority of the members is part of it.
+// Whether the last recovery behind `other` is also behind `log`, or is known to have come before one that is.
+bool Follows(const wire::LogPosition& log, const wire::LogPosition& other) {
+  if (other.recoveries().empty() || absl::c_linear_search(log.recoveries(), *other.recoveries().rbegin()))
+    return true;
+  return std::ranges::any_of(log.recovered_at(), [&](const wire::Uptime& later) {
+    return !later.boot().empty() &&
+           std::ranges::any_of(other.recovered_at(), [&](const wire::Uptime& earlier) {
+             return earlier.boot() == later.boot() && earlier.ms() < later.ms();
+           });
+  });
+}
+
+// A recovery gives up what the absent members have recovered before it, but not what they recover later.
 const Report* UnrelatedRecovery(const std::vector<const Report*>& all) {
-  const Report& best = Founder(all);
-  const auto descends = [](const Report& one, const Report& other) {
-    const auto& recoveries = other.position().recoveries();
-    return recoveries.empty() || absl::c_linear_search(one.position().recoveries(), *recoveries.rbegin());
-  };
-  const auto shares = [&](const Report* report) { return descends(*report, best); };
-  if (!best.position().recoveries().empty() &&
-      std::ranges::count_if(all, shares) >= Majority(best.members_size()))
-    return nullptr;
+  const wire::LogPosition& best = Founder(all).position();
   const auto unrelated =
-      std::ranges::find_if(all, [&](const Report* report) { return !descends(best, *report); });
+      std::ranges::find_if(all, [&](const Report* report) { return !Follows(best, report->position()); });
   return unrelated == all.end() ? nullptr : *unrelated;
 }
 
@@ -426,6 +429,7 @@ wire::LogPosition PositionOf(const wire::Founding& founding, uint64_t term, uint
   position.set_term(term);
   position.set_index(index);
   *position.mutable_recoveries() = founding.recoveries();
+  *position.mutable_recovered_at() = founding.recovered_at();
   return position;
 }
 
@@ -436,7 +440,12 @@ wire::Founding NextFounding(const View& view, uint64_t id, uint64_t least_genera
   founding.set_lineage(view.self.has_lineage() ? view.self.lineage() : id);
   *founding.mutable_origin() = view.self.position();
   *founding.mutable_recoveries() = view.self.position().recoveries();
-  if (view.self.accepts_loss()) founding.add_recoveries(id);
+  if (view.self.accepts_loss()) {
+    founding.add_recoveries(id);
+    for (const Report* report : Participants(view)) *founding.add_recovered_at() = report->ordered_at();
+  } else {
+    *founding.mutable_recovered_at() = view.self.position().recovered_at();
+  }
   *founding.mutable_members() = view.self.members();
   for (const Report* report : Participants(view)) {
     founding.set_generation(std::max(founding.generation(), report->newest_generation() + 1));

@@ -22,14 +22,17 @@ etcd compares only whole values, revisions and counts of writes. None of these o
 | option | verdict |
 | --- | --- |
 | Every version with a lower number. | The former way. A fast clock gave up changes that had yet to be made. |
-| Only the histories that it names. | Exact. But each region that was cut off during the restore of a backup would return as a second history, and stop all hosts from starting. |
-| Those that it names, and, while it is in the store, any that has only earlier restores. | Taken. |
+| Only the histories that it names. | Exact, and taken wherever the coordinators know the last change: for `tariff policy restore`, and for a backup if a majority of them has stayed up. |
+| Also, while it is in the store, any that has only earlier restores. | Our first choice. It [gave up later changes](bugs/a-returning-restore-gave-up-a-later-change.md). |
+| The same, but only for a *blind* restore, and unless a clock objects. | Taken for the rest. |
+| A coordinator that saw the restore names each history as it returns. | Needs no clock. But a returning region would be refused until a write had named it, and for good if that coordinator had restarted. 0.4.0's restores need the rule above anyway. Not built. |
 
-Nothing in a history says whether it came before a restore, or after it on an older disk. What the store holds now came last, unless the store has gone back once more.
-So an unnamed history yields to the store, and never the reverse. One case is left: the store goes back past a restore, takes a change, and is then given the disks of that restore again.
-The fleet takes that for the restore itself, which is also what the operator has just done.
+Nothing in a history says whether it came before a blind restore, or after it on an older disk. Every disk and message can be the same in both, but for the times of day. To ask the operator each time would stop all hosts
+from starting whenever a region returns after a disaster. So clocks get a veto, and never a vote: if one is wrong in one direction, the operator must choose. For a loss, the coordinators' clocks must be set back between
+the restore and the change, the store member's must have been ahead too, and the store must get old disks twice while no coordinator has a folder.
 
-**We guessed wrong** that a restore need not list what nodes merely claim. Hosts that held a lost restore then refused every later one. So it lists their restores' ids, which give up nothing in the store.
+**We guessed wrong** twice. A restore must also name what nodes merely claim, or hosts that held a lost change refuse every later version. A claim may come from a stolen key, so it is kept as a digest, and enters no run.
+And we thought that to put back a restore's disks was as good as to order it again. An operator who does that has seen nothing.
 
 ## A folder for each coordinator
 

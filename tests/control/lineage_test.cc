@@ -28,7 +28,7 @@ class Lineage : public testing::Test {
     const Proposal proposal = Propose(*base, request, "ann").value();
     wire::State next = WithPolicy(base->state(), proposal.policy.value_or(base->policy()));
     *next.mutable_change() = proposal.change;
-    if (run != nullptr) run->Extend(base->state(), random_.Next(), next);
+    if (run != nullptr) run->Extend(base->state(), random_.Next(), unix_ms_, next);
     return Snapshot::Make(next).value();
   }
   SnapshotPtr Change(const SnapshotPtr& base, ChangeRun* run) {
@@ -43,16 +43,26 @@ class Lineage : public testing::Test {
   }
   SnapshotPtr Refill(const SnapshotPtr& kept) {
     wire::State state = RestoredState(kept->state(), Version{leap_ += 1 << 20});
+    CarryLineage(kept->state(), state);
     EnterInHistory(state, "coordinator", "refilled");
     return Snapshot::Make(state).value();
   }
+  // It is blind unless it has heard the fleet's version.
   SnapshotPtr Restore(const SnapshotPtr& backup, const SnapshotPtr& heard = nullptr) {
     wire::State state = RestoredState(backup->state(), Version{leap_ += 1 << 30});
     EnterInHistory(state, "store", "restored");
     state.mutable_change()->set_unix_ms(++unix_ms_);
-    if (heard) GiveUp(heard->state(), state);
-    EnterRestore(random_.Next(), state);
+    heard ? GiveUp(heard->state(), state) : GiveUpUntil(unix_ms_, state);
+    EnterRestore(random_.Next(), unix_ms_, state);
     return Snapshot::Make(state).value();
+  }
+  // As release 0.4.0 takes one up.
+  SnapshotPtr RestoreUnentered(const SnapshotPtr& backup) {
+    wire::State bare = RestoredState(backup->state(), Version{1000 * static_cast<uint64_t>(++unix_ms_)});
+    EnterInHistory(bare, "store", "restored");
+    bare.mutable_change()->set_unix_ms(unix_ms_);
+    leap_ = bare.version();
+    return Snapshot::Make(TakeUpRestore(bare, backup->state())).value();
   }
   static bool Supersedes(const Snapshot& stored, const Snapshot& held) {
     return Replaces(stored.state(), TipOf(held.state()));
@@ -129,12 +139,42 @@ TEST_F(Lineage, NoChangeIsGivenUpWhateverTheClocksSay) {
 
 TEST_F(Lineage, ARestoreAccountsForEarlierChangesButNotOneThatAnOldDiskTakesAfterIt) {
   const SnapshotPtr given_up = Change(first_, &run_);
-  const SnapshotPtr restored = Refill(Restore(first_, given_up));
+  const SnapshotPtr restored = Refill(Change(Restore(first_, given_up), &run_));
   EXPECT_TRUE(AccountsFor(*restored, *given_up));
+  EXPECT_TRUE(Supersedes(*restored, *given_up));
+  EXPECT_FALSE(Supersedes(*restored, *Change(given_up, &run_)));
   for (const int64_t unix_ms : {1, 9000}) {
     unix_ms_ = unix_ms;
-    EXPECT_FALSE(AccountsFor(*restored, *Change(given_up, &run_)));
+    EXPECT_FALSE(Supersedes(*restored, *Change(given_up, &run_)));
   }
+}
+
+TEST_F(Lineage, ABlindRestoreGivesUpOnlyEarlierChangesWhicheverReleaseMadeIt) {
+  for (const bool entered : {true, false}) {
+    const SnapshotPtr unheard = Change(first_, &run_);
+    const SnapshotPtr restored = entered ? Restore(first_) : RestoreUnentered(first_);
+    const SnapshotPtr on_old_disk = Change(unheard, &run_);
+    const SnapshotPtr changed = Change(restored, &run_);
+    for (const SnapshotPtr& stored : {restored, Refill(restored), changed, Restore(first_, changed)}) {
+      EXPECT_TRUE(AccountsFor(*stored, *restored));
+      EXPECT_TRUE(Supersedes(*stored, *unheard));
+      EXPECT_FALSE(Supersedes(*unheard, *stored));
+      EXPECT_FALSE(Supersedes(*stored, *on_old_disk));
+    }
+  }
+}
+
+TEST_F(Lineage, ANodeOfTheFourthReleaseKeepsAChangeThatFollowedARestore) {
+  const auto tip = [](const SnapshotPtr& held) {
+    wire::LineageTip stated = TipOf(held->state());
+    stated.clear_restore();
+    stated.clear_unix_ms();
+    return stated;
+  };
+  const SnapshotPtr unheard = Change(first_, &run_);
+  const SnapshotPtr restored = Restore(first_);
+  EXPECT_TRUE(Replaces(restored->state(), tip(unheard)));
+  EXPECT_FALSE(Replaces(restored->state(), tip(Change(restored, &run_))));
 }
 
 TEST_F(Lineage, OfTwoRestoresThatKnowNothingOfEachOtherNeitherWins) {

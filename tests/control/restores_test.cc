@@ -1,6 +1,4 @@
 // Operators' restores that are late, doubled, failed, or timed by wrong clocks.
-#include <gtest/gtest-spi.h>
-
 #include <map>
 #include <set>
 
@@ -14,9 +12,30 @@ namespace {
 
 using testing::HasSubstr;
 
+constexpr uint64_t kRightClock = uint64_t{1} << 50;
+constexpr uint64_t kFastClock = kRightClock + 3'600'000'000;
+
 class Restores : public SmallFleet {
  protected:
-  using SmallFleet::SmallFleet;
+  using RunPtr = std::shared_ptr<lab::sim::Simulation*>;
+
+  explicit Restores(const lab::sim::Options& options = Options(),
+                    const RunPtr& run = std::make_shared<lab::sim::Simulation*>())
+      : SmallFleet("", WithClocks(options, run)) {
+    *run = &run_;
+  }
+
+  // They start a minute before `kRightClock`.
+  static lab::sim::Options WithClocks(lab::sim::Options options, const RunPtr& run) {
+    options.parts.coordinator = [run, make = options.parts.coordinator](CoordinatorConfig config,
+                                                                        Network& network, Store& store) {
+      config.unix_ms = [run] {
+        return int64_t{kRightClock / 1000} - 60'000 + (*run != nullptr ? (*run)->now() / 1ms : 0);
+      };
+      return make(std::move(config), network, store);
+    };
+    return options;
+  }
 
   // As `tariff store restore` and `tariff store recover` do.
   void RestoreStore(const SnapshotPtr& backup, uint64_t clock, bool recovery = false) {
@@ -55,9 +74,6 @@ class Restores : public SmallFleet {
     }
     return least;
   }
-
-  static constexpr uint64_t kRightClock = uint64_t{1} << 50;
-  static constexpr uint64_t kFastClock = kRightClock + 3'600'000'000;
 };
 
 TEST_F(Restores, ACopyOfOneThatIsStoredIsAcknowledgedAndNotMadeAgain) {
@@ -158,15 +174,47 @@ TEST_F(Restores, ARecoveryKeepsAChangeThatCoordinatorsHold) {
   EXPECT_NE(SetBudget(0.6), 0);
 }
 
-// That release enters no restore in the lineage, so the store seems only to have lost changes.
-using KnownBugOfUpgrades = Restores;
-TEST_F(KnownBugOfUpgrades, ARestoreThatACoordinatorOfTheFourthReleaseTakesUpIsUndone) {
+// That release enters no restore in the lineage.
+TEST_F(Restores, OneThatACoordinatorOfTheFourthReleaseTakesUpStands) {
   SetBudget(0.5);
-  const wire::State bare = RestoredState(store().newest()->state(), Version{kRightClock});
+  wire::State bare = RestoredState(store().newest()->state(), Version{kFastClock});
+  EnterInHistory(bare, "store", "restored");
+  bare.mutable_change()->set_unix_ms(kFastClock / 1000);
   SetBudget(0.8);
   store().Restore(Snapshot::Make(TakeUpRestore(bare, store().newest()->state())).value());
+  for (const double budget : {0.5, 0.6}) {
+    RunFor(4s);
+    EXPECT_EQ(StoredBudget(), budget);
+    EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), 0);
+    SetBudget(0.6);
+  }
+}
+
+// Whether the coordinators restart across the restore, and whether they do as its disks return.
+class ReturningRestore : public Restores, public testing::WithParamInterface<std::tuple<bool, bool>> {};
+INSTANTIATE_TEST_SUITE_P(, ReturningRestore, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(ReturningRestore, GivesUpNoChangeThatAnOlderDiskTookMeanwhile) {
+  const SnapshotPtr backup = store().newest();
+  SetBudget(0.9);
+  const size_t old_disk = store().versions().size();
+  RestoreStore(backup, kFastClock);
+  if (std::get<0>(GetParam())) Restart(coordinators_);
   RunFor(4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(StoredBudget(), 0.5), "StoredBudget");
+  const SnapshotPtr restored = store().newest();
+  store().Rewind(old_disk);
+  Restart(AllNodes());
+  RunFor(4s);
+  const Version cut{SetBudget(0.5)};
+  RunFor(1s);
+  store().Restore(restored);
+  if (std::get<1>(GetParam())) Restart(coordinators_);
+  RunFor(6s);
+  for (const NodeId matcher : All(Kind::kMatcher))
+    EXPECT_EQ(Node(matcher).snapshot()->policy().fleet_budget(), 0.5);
+  EXPECT_THAT(StatusAt(coordinators_[0]).store_awaits(), HasSubstr("the other history"));
+  ASSERT_TRUE(RestoreCopy(cut).has_changed());
+  EXPECT_EQ(StoredBudget(), 0.5);
 }
 
 // The store forgets the first restore by a second one, or by an old disk.
@@ -231,7 +279,7 @@ struct Disks {
 
 class CoordinatorsWithDisks : protected Disks, public Restores {
  protected:
-  CoordinatorsWithDisks() : Restores("", With(Options())) {}
+  CoordinatorsWithDisks() : Restores(With(Options())) {}
 };
 
 TEST_F(CoordinatorsWithDisks, RefillAStoreThatWentBackWhileEveryNodeRestarted) {

@@ -28,11 +28,12 @@ wire::Hello HelloOf(const CoordinatorConfig& config) {
 MeshCoordinator::MeshCoordinator(CoordinatorConfig config, Network& network, Store& store)
     : MeshRole(network, HelloOf(config), config.seed),
       config_(std::move(config)),
-      store_(store, config_.new_fleet,
-             {[this](Time now, uint64_t identity) { return quorum_.CheckShared(now, identity); },
-              [this](Time now, const SnapshotPtr& first) { TakeUpSaved(now, first); },
-              [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); },
-              [this] { return quorum_.released(); }}),
+      store_(
+          store, config_.new_fleet,
+          {[this](Time now, uint64_t identity) { return quorum_.CheckShared(now, identity); },
+           [this](Time now, const SnapshotPtr& first) { TakeUpSaved(now, first); },
+           [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); },
+           [this] { return quorum_.released(); }, [this](Time now) { return TimeOfDay(now).latest_ms(); }}),
       quorum_(*this, network, config_.name, config_.region, config_.peers.size()),
       learning_(*this, store, config_.name, config_.learning),
       desk_(network, store, store_, quorum_, learning_, reports_),
@@ -197,8 +198,9 @@ void MeshCoordinator::DoRound(Time now) {
   if (writing_ || draining_) return;
   if (store_.Behind()) {
     // A colleague's state that is on offer may be newer.
-    std::optional<wire::State> next =
-        offered_ || store_.TriedToReplace() ? std::nullopt : refill_.Propose(now);
+    std::optional<wire::State> next = offered_ || store_.TriedToReplace()
+                                          ? std::nullopt
+                                          : refill_.Propose(now, TimeOfDay(now), LostVersions());
     if (!next) return;
     tenure_.Claim(*next);
     rolls_.Sign(now, *next);

@@ -80,7 +80,7 @@ void MeshCoordinator::Restore(Time now, LinkId link, const std::string& author,
   }
   if (snapshot() && HasRestore(snapshot()->state(), restore.id()))
     return acknowledge(VersionOfRestore(snapshot()->state(), restore.id()));
-  absl::StatusOr<wire::State> next = refill_.Restore(now, restore, author, LostVersions());
+  absl::StatusOr<wire::State> next = refill_.Restore(now, TimeOfDay(now), restore, author, LostVersions());
   if (!next.ok()) return fail(next.status());
   if (next->plan().planner().empty()) {
     tenure_.Claim(*next);

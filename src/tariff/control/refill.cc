@@ -150,6 +150,7 @@ std::optional<wire::State> Refill::StoreRoutersCopy() const {
 wire::State Refill::Refilled(const Snapshot& kept) const {
   const Version stored = store_.Behind().value_or(Version{});
   wire::State state = RestoredState(kept.state(), Version{Number(Highest()) + kLostVersions});
+  CarryLineage(kept.state(), state);
   // Another planner has leased meanwhile, or plans may have followed the change that a coordinator saved.
   if (store_.last_read() &&
       (store_.last_read()->plan().epoch() > kept.plan().epoch() || kept.version() == store_.recalled()))
@@ -220,8 +221,8 @@ absl::StatusOr<Refill::Request> Refill::Preview(Time now, Request request, const
   return request;
 }
 
-absl::StatusOr<wire::State> Refill::Restore(Time now, const Request& request, const std::string& author,
-                                            const Claims& claims) const {
+absl::StatusOr<wire::State> Refill::Restore(Time now, const wire::FleetTime& time, const Request& request,
+                                            const std::string& author, const Claims& claims) const {
   const absl::StatusOr<Request> terms = Preview(now, request, claims);
   if (!terms.ok()) return terms.status();
   for (const wire::LineageTip& tip : terms->seen()) {
@@ -242,19 +243,14 @@ absl::StatusOr<wire::State> Refill::Restore(Time now, const Request& request, co
   present.set_version(version - 1);
   wire::State state = WithPolicy(present, copy.policy());
   *state.mutable_change() = copy.change();
-  *state.mutable_lineage() = copy.lineage();
+  CarryLineage(copy, state);
   EnterInHistory(state, author,
                  absl::StrCat("restored from version ", copy.version(), "; changes that it lacks are lost"));
   state.mutable_change()->set_unix_ms(std::max<int64_t>(request.unix_ms(), 1));
   for (const SnapshotPtr& other : Choices()) GiveUp(other->state(), state);
   for (const wire::LineageTip& tip : terms->seen()) GiveUp(tip, state);
-  // Nodes take a restore that does not name their history only if it lists their last restore.
-  std::set<uint64_t> restores;
-  for (const auto& [node, tip] : claims) {
-    if (restores.size() < kRememberedRuns / 8 && restores.insert(tip.restore()).second)
-      ListRestore(tip.restore(), state);
-  }
-  EnterRestore(request.id(), state);
+  for (const auto& [node, tip] : claims) GiveUpClaim(tip, state);
+  EnterRestore(request.id(), time.latest_ms(), state);
   OpenFloors(now, reports_, state);
   // With one history the floors are right, and the planner's leases can go on.
   if (Choices().size() == 1 && !store_.Behind() && terms->seen().empty() && claims.empty()) return state;
@@ -306,8 +302,9 @@ std::optional<wire::State> Refill::First() const {
 }
 
 // As for any change, half of the coordinators suffice. But only a majority that has not restarted is sure to
-// know the last floors. Otherwise routers are given the time to hand theirs back.
-std::optional<wire::State> Refill::TakenUp(Time now, const Snapshot& restored) const {
+// know the last floors and the last change. Otherwise routers are given the time to hand theirs back.
+std::optional<wire::State> Refill::TakenUp(Time now, const wire::FleetTime& time, const Snapshot& restored,
+                                           const Claims& claims) const {
   const SnapshotPtr& present = mesh_.snapshot();
   const bool sure =
       present && quorum_.CanPoll(now) &&
@@ -325,17 +322,25 @@ std::optional<wire::State> Refill::TakenUp(Time now, const Snapshot& restored) c
   }
   if (!restored.state().lineage().recovery()) {
     for (const SnapshotPtr& other : Choices()) GiveUp(other->state(), state);
-    EnterRestore(IdOfRestore(restored.state()), state);
+    if (present) {
+      for (const auto& [node, tip] : Histories(now, claims)) {
+        if (!AccountsFor(state, tip)) GiveUpClaim(tip, state);
+      }
+    }
+    // The backup was numbered by a member's clock, in microseconds.
+    const auto made_ms = static_cast<int64_t>(Number(restored.version()) / 1000);
+    if (!sure) GiveUpUntil(time.passed_ms() == 0 ? made_ms : std::min(made_ms, time.passed_ms()), state);
+    EnterRestore(IdOfRestore(restored.state()), time.latest_ms(), state);
   }
   OpenFloors(now, reports_, state);
   if (!sure) DoubtFloors(before.policy(), state);
   return state;
 }
 
-std::optional<wire::State> Refill::Propose(Time now) {
+std::optional<wire::State> Refill::Propose(Time now, const wire::FleetTime& time, const Claims& claims) {
   if (const SnapshotPtr restored = store_.BareRestore()) {
     witnessed_restore_ = IdOfRestore(restored->state());
-    return TakenUp(now, *restored);
+    return TakenUp(now, time, *restored, claims);
   }
   if (!mesh_.snapshot()) return First();
   const SnapshotPtr kept = Fullest();

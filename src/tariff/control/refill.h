@@ -24,8 +24,11 @@ class Refill {
          const ReportBook& reports)
       : config_(config), mesh_(mesh), store_(store), quorum_(quorum), reports_(reports) {}
 
+  // By node, the lost version that it says it holds.
+  using Claims = std::map<std::string, wire::LineageTip>;
+
   // Nothing, until enough colleagues have said what they hold. The store must be behind.
-  std::optional<wire::State> Propose(Time now);
+  std::optional<wire::State> Propose(Time now, const wire::FleetTime& time, const Claims& claims);
   // Whether it knows of two versions, each with a change that the other lacks.
   bool Forked() const {
     return mesh_.snapshot() && (store_.Behind() || !store_.rivals().empty()) && !store_.BareRestore() &&
@@ -47,16 +50,14 @@ class Refill {
     return OtherHistory() || (mesh_.snapshot() && AwaitsRestore(mesh_.snapshot()->state(), kRoutersAsHolder));
   }
 
-  // By node, the lost version that it says it holds.
-  using Claims = std::map<std::string, wire::LineageTip>;
   using Request = wire::AdminRequest::Restore;
   // The request with the name of the history that it keeps, and with those that it gives up. It fails if it
   // could mean either of two.
   absl::StatusOr<Request> Preview(Time now, Request request, const Claims& claims) const;
   // An ordinary change to the policy of one of its copies, under a number above all. It fails if it would
   // give up more than its preview did.
-  absl::StatusOr<wire::State> Restore(Time now, const Request& request, const std::string& author,
-                                      const Claims& claims) const;
+  absl::StatusOr<wire::State> Restore(Time now, const wire::FleetTime& time, const Request& request,
+                                      const std::string& author, const Claims& claims) const;
   // Says why an empty store gets no first policy, if that is for want of a colleague.
   absl::Status CheckCanStart() const;
 
@@ -80,7 +81,8 @@ class Refill {
   bool HasSeenTheNewest(Time now, const Snapshot& kept) const;
   wire::State Refilled(const Snapshot& kept) const;
   std::optional<wire::State> First() const;
-  std::optional<wire::State> TakenUp(Time now, const Snapshot& restored) const;
+  std::optional<wire::State> TakenUp(Time now, const wire::FleetTime& time, const Snapshot& restored,
+                                     const Claims& claims) const;
 
   const CoordinatorConfig& config_;
   const MeshRole& mesh_;

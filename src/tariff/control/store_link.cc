@@ -218,7 +218,7 @@ void StoreLink::Swap(Time now, Version expected, wire::State next, Store::Callba
   if (behind_ || !known_ || known_->version() != expected)
     return done(now, absl::AbortedError("the store is not known to have this version"));
   next.set_mark(Draw(now));
-  run_.Extend(known_->state(), next.mark(), next);
+  run_.Extend(known_->state(), next.mark(), hooks_.unix_ms(now), next);
   Write(now, IdOf(known_), std::move(next), std::move(done));
 }
 

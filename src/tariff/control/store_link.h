@@ -30,6 +30,7 @@ class StoreLink {
     Store::Callback<SnapshotPtr> on_version;
     // The newest version that routers may have, or null.
     std::function<SnapshotPtr()> released;
+    std::function<int64_t(Time)> unix_ms;
   };
 
   StoreLink(Store& store, uint64_t new_fleet, Hooks hooks)

@@ -45,8 +45,74 @@ bool Lists(const Numbers& runs, const Numbers& versions, const Link& link) {
   return index < std::min(runs.size(), versions.size()) && versions[index] >= link.version;
 }
 
+// Release 0.4.0 enters no restore. This is the version of one that it has made or taken up since the lineage
+// was last dated, which serves as its id. Otherwise 0.
+uint64_t UnenteredRestore(const wire::State& state) {
+  const wire::Change& change = state.change();
+  // The entry of a refill has no time, and a bare restore no later version.
+  const bool taken_up = change.version() == state.plan().restored_version() && change.unix_ms() != 0 &&
+                        change.version() < state.version();
+  const uint64_t version = taken_up ? change.version() : state.lineage().blind_restore_version();
+  return version > state.lineage().dated_version() ? version : 0;
+}
+
 uint64_t LastRestore(const wire::State& state) {
+  if (const uint64_t unentered = UnenteredRestore(state)) return unentered;
   return state.lineage().restores().empty() ? 0 : *state.lineage().restores().rbegin();
+}
+
+struct BlindRestore {
+  uint64_t version = 0;
+  int64_t unix_ms = 0;
+};
+
+BlindRestore LastBlindRestore(const wire::State& state) {
+  // Its number is the time in microseconds.
+  if (const uint64_t unentered = UnenteredRestore(state))
+    return {unentered, static_cast<int64_t>(unentered / 1000)};
+  return {state.lineage().blind_restore_version(), state.lineage().blind_restore_unix_ms()};
+}
+
+void Note(const BlindRestore& restore, wire::Lineage& lineage) {
+  if (restore.version == 0 || restore.unix_ms < lineage.blind_restore_unix_ms()) return;
+  lineage.set_blind_restore_version(restore.version);
+  lineage.set_blind_restore_unix_ms(restore.unix_ms);
+}
+
+bool GivesUpBlindly(const wire::State& stored, const wire::LineageTip& held) {
+  const BlindRestore blind = LastBlindRestore(stored);
+  if (blind.version == 0 || held.unix_ms() > blind.unix_ms) return false;
+  // Of release 0.4.0's nodes and restores, only the numbers are known.
+  if (!held.has_unix_ms() || HasRestore(stored, blind.version)) return held.version() < blind.version;
+  return held.restore() == 0 || (held.restore() != LastRestore(stored) && HasRestore(stored, held.restore()));
+}
+
+int64_t ChangedAtMs(const wire::State& state) {
+  const wire::Change& change = state.change();
+  if (change.version() <= state.lineage().dated_version()) return state.lineage().changed_unix_ms();
+  return change.unix_ms() != 0 ? change.unix_ms() : change.former_unix_ms();
+}
+
+void Date(int64_t unix_ms, wire::State& state) {
+  state.mutable_lineage()->set_changed_unix_ms(unix_ms);
+  state.mutable_lineage()->set_dated_version(state.version());
+}
+
+// Whatever the clocks say, it comes after the restores that it descends from.
+void DateNewChange(int64_t unix_ms, wire::State& state) {
+  Date(std::max(unix_ms, state.lineage().blind_restore_unix_ms() + 1), state);
+}
+
+uint64_t Digest(const wire::LineageTip& tip) { return Random::Mix(tip.run() + tip.change()) + tip.restore(); }
+
+void Remember(uint64_t id, Numbers& latest) {
+  if (id == 0 || std::ranges::count(latest, id) > 0) return;
+  latest.Add(id);
+  if (latest.size() > kRememberedRuns) latest.erase(latest.begin());
+}
+
+void ListRestore(uint64_t id, wire::State& state) {
+  Remember(id, *state.mutable_lineage()->mutable_restores());
 }
 
 Link LinkOf(const wire::LineageTip& tip) { return {tip.run(), tip.change(), tip.is_receipt()}; }
@@ -61,6 +127,12 @@ Descent DescentOf(const wire::State& next, const Link& last) {
     return Descent::kYes;
   const uint64_t forgotten = last.is_receipt ? change.forgotten_version() : lineage.forgotten_version();
   return last.version <= forgotten ? Descent::kForgotten : Descent::kNo;
+}
+
+Descent DescentOf(const wire::State& next, const wire::LineageTip& held) {
+  const bool ends_in_unentered_restore = held.change() < held.restore() && held.restore() <= held.version();
+  if (ends_in_unentered_restore && !HasRestore(next, held.restore())) return Descent::kNo;
+  return DescentOf(next, LinkOf(held));
 }
 
 // Makes that run the latest.
@@ -86,15 +158,8 @@ void Enter(Link link, wire::Lineage& lineage) {
 
 }  // namespace
 
-void ListRestore(uint64_t id, wire::State& state) {
-  if (id == 0 || HasRestore(state, id)) return;
-  Numbers& restores = *state.mutable_lineage()->mutable_restores();
-  restores.Add(id);
-  if (restores.size() > kRememberedRuns) restores.erase(restores.begin());
-}
-
 bool AccountsFor(const wire::State& next, const wire::LineageTip& held) {
-  return DescentOf(next, LinkOf(held)) == Descent::kYes;
+  return DescentOf(next, held) == Descent::kYes;
 }
 
 bool AccountsFor(const Snapshot& next, const Snapshot& held) {
@@ -102,8 +167,8 @@ bool AccountsFor(const Snapshot& next, const Snapshot& held) {
 }
 
 bool Replaces(const wire::State& stored, const wire::LineageTip& held) {
-  return AccountsFor(stored, held) || (LastRestore(stored) != held.restore() &&
-                                       (held.restore() == 0 || HasRestore(stored, held.restore())));
+  return AccountsFor(stored, held) || GivesUpBlindly(stored, held) ||
+         std::ranges::count(stored.lineage().given_up_claims(), Digest(held)) > 0;
 }
 
 wire::LineageTip TipOf(const wire::State& state) {
@@ -114,6 +179,7 @@ wire::LineageTip TipOf(const wire::State& state) {
   tip.set_change(last.version);
   tip.set_is_receipt(last.is_receipt);
   tip.set_restore(LastRestore(state));
+  tip.set_unix_ms(ChangedAtMs(state));
   return tip;
 }
 
@@ -131,7 +197,7 @@ bool AwaitsRestore(const wire::State& state, const std::string& holder) {
 }
 
 bool SurelyLacksChange(const wire::State& state, const wire::LineageTip& held) {
-  return !Replaces(state, held) && DescentOf(state, LinkOf(held)) == Descent::kNo;
+  return !Replaces(state, held) && DescentOf(state, held) == Descent::kNo;
 }
 
 std::string HistoryName(const wire::LineageTip& tip) {
@@ -140,6 +206,9 @@ std::string HistoryName(const wire::LineageTip& tip) {
 
 void GiveUp(const wire::State& other, wire::State& restore) {
   for (const uint64_t id : other.lineage().restores()) ListRestore(id, restore);
+  for (const uint64_t digest : other.lineage().given_up_claims())
+    Remember(digest, *restore.mutable_lineage()->mutable_given_up_claims());
+  Note(LastBlindRestore(other), *restore.mutable_lineage());
   // The restored history's own runs must not be crowded out.
   const std::vector<Link> runs = Runs(other.lineage());
   for (const Link& run : std::span(runs).last(std::min<size_t>(runs.size(), kRememberedRuns / 4))) {
@@ -153,7 +222,16 @@ void GiveUp(const wire::LineageTip& other, wire::State& restore) {
   if (!AccountsFor(restore, other)) Enter(LinkOf(other), *restore.mutable_lineage());
 }
 
-void EnterRestore(uint64_t id, wire::State& restore) {
+void GiveUpClaim(const wire::LineageTip& claim, wire::State& restore) {
+  Remember(Digest(claim), *restore.mutable_lineage()->mutable_given_up_claims());
+}
+
+void GiveUpUntil(int64_t unix_ms, wire::State& restore) {
+  Note({restore.version(), unix_ms}, *restore.mutable_lineage());
+}
+
+void EnterRestore(uint64_t id, int64_t unix_ms, wire::State& restore) {
+  DateNewChange(unix_ms, restore);
   ListRestore(id, restore);
   Enter({id, restore.version()}, *restore.mutable_lineage());
   restore.clear_other_history();
@@ -161,14 +239,22 @@ void EnterRestore(uint64_t id, wire::State& restore) {
 }
 
 void ListEarlierRestore(uint64_t id, wire::State& state) {
-  const uint64_t last = LastRestore(state);
-  if (last != 0) state.mutable_lineage()->mutable_restores()->RemoveLast();
-  ListRestore(id, state);
-  ListRestore(last, state);
+  Numbers& restores = *state.mutable_lineage()->mutable_restores();
+  const uint64_t last = restores.empty() ? 0 : *restores.rbegin();
+  if (last != 0) restores.RemoveLast();
+  Remember(id, restores);
+  Remember(last, restores);
+}
+
+void CarryLineage(const wire::State& base, wire::State& next) {
+  *next.mutable_lineage() = base.lineage();
+  ListRestore(UnenteredRestore(base), next);
+  Note(LastBlindRestore(base), *next.mutable_lineage());
+  Date(ChangedAtMs(base), next);
 }
 
 bool HasRestore(const wire::State& state, uint64_t id) {
-  return std::ranges::count(state.lineage().restores(), id) > 0;
+  return std::ranges::count(state.lineage().restores(), id) > 0 || (id != 0 && id == UnenteredRestore(state));
 }
 
 Version VersionOfRestore(const wire::State& state, uint64_t id) {
@@ -177,8 +263,10 @@ Version VersionOfRestore(const wire::State& state, uint64_t id) {
   return Version{run == runs.end() ? state.version() : run->version};
 }
 
-void ChangeRun::Extend(const wire::State& base, uint64_t fresh_id, wire::State& next) {
+void ChangeRun::Extend(const wire::State& base, uint64_t fresh_id, int64_t unix_ms, wire::State& next) {
   if (next.change().version() != next.version()) return;
+  CarryLineage(base, next);
+  DateNewChange(std::max(unix_ms, next.change().unix_ms()), next);
   wire::Lineage& lineage = *next.mutable_lineage();
   // Receipts are soon forgotten.
   if (const Link last = LastChange(base); last.is_receipt) Enter(last, lineage);

@@ -8,9 +8,10 @@
 // descends from. Its lineage does. Operators' changes form *runs*: one process makes them, each on top of the
 // one before. A version names the last change that it has of each run, and so all earlier ones too.
 //
-// A restore enters the runs of every history that it is known to give up. It also gives up those of nodes
-// that were not heard. But nothing in such a history says whether it came before the restore, or after it on
-// an older disk. So that part of a restore counts only in a version that comes from the store.
+// A restore names the histories that it gives up. Any other is a fork, and an operator must choose. The
+// exception is a *blind* restore: that of a backup, when too few coordinators have outlived it to know the
+// last change. It also gives up unnamed histories, unless a clock says that they changed after it, as on an
+// older disk. That part counts only in a version that comes from the store.
 namespace tariff {
 
 inline constexpr int kRememberedRuns = 64;
@@ -19,8 +20,8 @@ inline constexpr int kRememberedRuns = 64;
 // longer reaches back that far.
 bool AccountsFor(const wire::State& next, const wire::LineageTip& held);
 bool AccountsFor(const Snapshot& next, const Snapshot& held);
-// Whether the store's version may take the place of `held`: it accounts for that, or has its restores and
-// another.
+// Whether the store's version may take the place of `held`: it accounts for that, or a restore has
+// given it up as a claim, or blindly.
 bool Replaces(const wire::State& stored, const wire::LineageTip& held);
 
 // What another node needs to know of `state` for these checks.
@@ -44,8 +45,14 @@ std::string HistoryName(const wire::LineageTip& tip);
 // A restore calls these for each history that it gives up, and then enters itself under a random id.
 void GiveUp(const wire::State& other, wire::State& restore);
 void GiveUp(const wire::LineageTip& other, wire::State& restore);
-void ListRestore(uint64_t id, wire::State& state);
-void EnterRestore(uint64_t id, wire::State& restore);
+// One that a node only claims to hold. Its key may be stolen, so this enters no run.
+void GiveUpClaim(const wire::LineageTip& claim, wire::State& restore);
+// Makes it blind.
+void GiveUpUntil(int64_t unix_ms, wire::State& restore);
+void EnterRestore(uint64_t id, int64_t unix_ms, wire::State& restore);
+// For a version with a new entry in the history. Release 0.4.0 leaves its last restore and the time of its
+// last change in the entry of `base`, and they move into the lineage.
+void CarryLineage(const wire::State& base, wire::State& next);
 // Has the last restore give up one that it knew nothing of.
 void ListEarlierRestore(uint64_t id, wire::State& state);
 bool HasRestore(const wire::State& state, uint64_t id);
@@ -56,8 +63,9 @@ Version VersionOfRestore(const wire::State& state, uint64_t id);
 class ChangeRun {
  public:
   // Enters `next`, the version after `base`, unless it is a plan or an apply that made no difference.
-  // `fresh_id` is random, and names a new run if `base` lacks the last change of this one.
-  void Extend(const wire::State& base, uint64_t fresh_id, wire::State& next);
+  // `fresh_id` is random, and names a new run if `base` lacks the last change of this one. `unix_ms` is the
+  // coordinators' time.
+  void Extend(const wire::State& base, uint64_t fresh_id, int64_t unix_ms, wire::State& next);
   // The change that was entered as that version is known not to be stored.
   void Withdraw(uint64_t version);
 

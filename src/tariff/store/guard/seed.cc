@@ -6,6 +6,7 @@
 #include "absl/time/clock.h"
 #include "tariff/disk/files.h"
 #include "tariff/net/loop.h"
+#include "tariff/policy/lineage.h"
 #include "tariff/policy/succession.h"
 #include "tariff/store/guard/child.h"
 #include "tariff/store/guard/etcd_command.h"
@@ -80,7 +81,10 @@ absl::Status Supersede(Rpc& rpc, const std::string& stored, const SeedSource& so
                               Number(last.version()), "; later changes may be lost"));
   state.mutable_change()->set_unix_ms(absl::ToUnixMillis(now));
   const bool awaits_take_up = IsBareRestore(last.state()) && !last.state().lineage().recovery();
-  state.mutable_lineage()->set_recovery(source.copy && !awaits_take_up);
+  const bool recovery = source.copy && !awaits_take_up;
+  // Otherwise it would pass for a restore, if a coordinator of release 0.4.0 took it up.
+  if (recovery) CarryLineage(last.state(), state);
+  state.mutable_lineage()->set_recovery(recovery);
   state.set_mark(absl::Uniform<uint64_t>(absl::BitGen()));
   const absl::StatusOr<SnapshotPtr> next = Snapshot::Make(std::move(state));
   if (!next.ok()) return next.status();

@@ -100,7 +100,7 @@ def test_coordinators_that_were_installed_without_volumes_get_them_by_the_charts
         assert "coordinator" not in cluster.sh(claims)
         assert "kubectl" not in cluster.sh(f"{advice}\n{upgrade.strip()}{few}")
         assert cluster.sh(claims).count("data-east-coordinator") == 2
-        wait_for(lambda: list(own.folder.glob("pods/east-coordinator-0/var/lib/tariff/*/*.version")), "a copy")
+        wait_for(lambda: list(own.folder.glob("pods/east-coordinator-0/var/lib/tariff/*/*.version")), "saved")
         cluster.sh(request)
         assert cluster.crashes == []
 

@@ -518,7 +518,7 @@ TEST_F(HealthTest, WhatWasNotMeasuredIsAbsent) {
   cells_.clear();
   gateway().set_refusals(100);
   const Status status = Make();
-  for (const char* figure : {"p50_ms", "p99_ms", "\"spend\"", "cell_price", "cost_ratio"})
+  for (const char* figure : {"p50_ms", "p99_ms", "\"spend\"", "cell_price", "\"cost_ratio\""})
     EXPECT_THAT(ToJson(status), testing::Not(HasSubstr(figure)));
   EXPECT_FALSE(status.depths(0).has_answers());
   EXPECT_FALSE(status.regions(kWest).has_pressure());

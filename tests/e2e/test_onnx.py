@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 
+import grpc
 import numpy as np
 import pytest
 from pytest import approx
@@ -208,6 +209,24 @@ def test_a_model_of_lists_gets_them_whole_though_it_has_a_sample(switch, batch, 
 def test_an_undeclared_model_with_a_batch_of_one_and_flat_scores_gets_whole_lists(switch):
     fleet = switch(models.above_the_mean([1, "n", 2], [1, 1], ["n"], [-1]), "sample.x = [1, 1]")
     assert fleet.scores(IDS, {"user": [2.0]}, x=X) == LINEAR
+
+
+@pytest.mark.parametrize("operator, gates", [("GRU", 3), ("RNN", 1), ("LSTM", 4)])
+def test_an_empty_history_ends_no_host(shop, operator, gates):
+    nodes = [models.node("Transpose", ["user"], ["steps"], perm=[1, 0, 2]),
+             models.node(operator, ["steps", "w", "w"], ["all", "last"], hidden_size=2),
+             models.node("Reshape", ["last", "column"], ["taste"]),
+             models.node("MatMul", ["x", "taste"], ["y"])]
+    ports = [("x", T.FLOAT, ["n", 2]), ("user", T.FLOAT, [1, "h", 2])], [("y", T.FLOAT, ["n", 1])]
+    host = serve(shop, models.model(nodes, *ports, w=np.ones((1, 2 * gates, 2), np.float32), column=[2, 1]))
+    usual = shop.scores(IDS, {"user": [1.0, 2.0]}, x=X)
+    # Which operators take one depends on the version of ONNX Runtime.
+    try:
+        assert shop.scores(IDS, {"user": []}, x=X) == dict.fromkeys(IDS, 0)
+    except grpc.RpcError as error:
+        assert "gets an empty list from user" in error.details()
+    assert host.poll() is None
+    assert shop.scores(IDS, {"user": [1.0, 2.0]}, x=X) == usual
 
 
 def test_a_sample_warms_up_a_model_that_rejects_made_up_values(switch):

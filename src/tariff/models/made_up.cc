@@ -10,6 +10,8 @@
 namespace tariff::models {
 namespace {
 
+constexpr size_t kMostCombined = 8;
+
 // Appends one item's values. Real numbers vary, so that items score differently. Whole numbers are 0, which
 // any table has a row for.
 void MakeUp(const ScorerSpec& spec, const Input& input, int64_t width, Random& random, v1::Values& values) {
@@ -31,6 +33,18 @@ void MakeUp(const ScorerSpec& spec, const Input& input, int64_t width, Random& r
 }
 
 }  // namespace
+
+std::vector<std::vector<size_t>> SetsToTry(const std::vector<size_t>& inputs) {
+  const bool combined = inputs.size() <= kMostCombined;
+  std::vector<std::vector<size_t>> sets(1);
+  for (const size_t input : inputs) {
+    const size_t extended = combined ? sets.size() : 1;
+    for (size_t index = 0; index < extended; ++index) sets.emplace_back(sets[index]).push_back(input);
+  }
+  sets.erase(sets.begin());
+  if (!combined) sets.push_back(inputs);
+  return sets;
+}
 
 MadeUp::MadeUp(const Mapping& mapping, int items, std::span<const int> widths)
     : mapping_(mapping), positions_(items), values_(mapping.inputs().size()) {
@@ -72,6 +86,11 @@ void MadeUp::VaryWholeNumbers() {
       if (at / feed_.widths[index] % 2 == 1) values_[index].set_ints(at, 1);
     }
   }
+}
+
+void MadeUp::Empty(size_t input) {
+  values_[input].Clear();
+  feed_.widths[input] = feed_.columns[input].front().width = 0;
 }
 
 absl::StatusOr<std::vector<Exact>> MadeUp::Score(std::span<const int> positions, Time due) const {

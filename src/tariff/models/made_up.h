@@ -7,6 +7,12 @@
 
 namespace tariff::models {
 
+// Hardly any model has a number of classes that both this and the next number divide.
+inline constexpr int kTellingItems = 13;
+
+// Each set of these inputs but the empty one. Of many, only each by itself, and all together.
+std::vector<std::vector<size_t>> SetsToTry(const std::vector<size_t>& inputs);
+
 // Items that no request sent: the spec's samples, or else values that most models take. The first is the same
 // however many follow.
 class MadeUp {
@@ -20,6 +26,8 @@ class MadeUp {
   Exact ListEffect() const;
   // Gives every other item whole numbers of 1, so that items of ids alone differ too.
   void VaryWholeNumbers();
+  // For an input with a dimension of any size.
+  void Empty(size_t input);
 
  private:
   absl::StatusOr<std::vector<Exact>> Score(std::span<const int> positions, Time due) const;

@@ -177,6 +177,11 @@ absl::StatusOr<Feed> Mapping::FindFeed(const v1::RankRequest& request, v1::Candi
                      input.width, input.per_item ? " values an item" : " values", ", and gets ", width,
                      " from ", absl::StrJoin(input.features, ", "));
     }
+    if (width == 0 && !takes_empty_lists_) {
+      return Invalid("the input ", Describe(input.port), " gets an empty list from ",
+                     absl::StrJoin(input.features, ", "),
+                     ", which may crash this model; send a padding value");
+    }
   }
   return feed;
 }

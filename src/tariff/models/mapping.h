@@ -75,6 +75,9 @@ class Mapping {
   // The most items in one run, if the model or its spec has a limit.
   std::optional<int> run_items() const { return fixed_items_ > 0 ? fixed_items_ : spec_.batch_items; }
 
+  // Until then, an empty list is its request's error.
+  void AllowEmptyLists() { takes_empty_lists_ = true; }
+
   // As FindColumn, for all inputs.
   absl::StatusOr<Feed> FindFeed(const v1::RankRequest& request, v1::Candidates& candidates) const;
   // Whether the two may share a run.
@@ -101,6 +104,7 @@ class Mapping {
   size_t axis_ = 0;
   // 0 if the model takes any number.
   int fixed_items_ = 0;
+  bool takes_empty_lists_ = false;
 };
 
 }  // namespace tariff::models

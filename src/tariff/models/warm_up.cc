@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/models/empty_lists.h"
 #include "tariff/models/made_up.h"
 #include "tariff/net/loop.h"
 
@@ -18,12 +18,8 @@ constexpr Duration kShortRun = std::chrono::milliseconds(1);
 // Of the scores' range. Dynamic quantization moves a score by about a hundredth of it.
 constexpr float kListEffect = 0.1F;
 constexpr float kRounding = 1e-3F;
-// Hardly any model has a number of classes that both this and the next number divide.
-constexpr int kTellingItems = 13;
 // More than the two classes that need no `column`.
 constexpr int kFewItems = 3;
-// More inputs than this are tried only one at a time.
-constexpr size_t kMostCombined = 8;
 
 // Whether the first item scores differently among others than alone. It misses many listwise models, and
 // serves only to tell their owners that a list must not be split or padded.
@@ -129,19 +125,17 @@ Exact ListEffectIn(const Mapping::Layout& layout, const ScorerSpec& spec,
 
 // Inputs may share a length of their own, as a history and its mask do, so sets of them are tried.
 Mapping::Layout WithOwnLengths(size_t axis, const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
-  std::vector<std::string> open;
-  for (const Port& port : model->signature().inputs) {
-    if (IsOpen(port, axis)) open.push_back(port.name);
-  }
-  std::vector<std::set<std::string>> sets(1);
-  for (const std::string& name : open) {
-    const size_t extended = open.size() <= kMostCombined ? sets.size() : 1;
-    for (size_t index = 0; index < extended; ++index) sets.emplace_back(sets[index]).insert(name);
+  const std::vector<Port>& inputs = model->signature().inputs;
+  std::vector<size_t> open;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    if (IsOpen(inputs[index], axis)) open.push_back(index);
   }
   Mapping::Layout layout{axis};
-  for (const std::set<std::string>& names : sets) {
-    if (!names.empty() && names.size() < open.size() && ScoresEachItem(spec, model, {axis, names}))
-      layout.own_lengths.insert(names.begin(), names.end());
+  for (const std::vector<size_t>& set : SetsToTry(open)) {
+    Mapping::Layout tried{axis};
+    for (const size_t index : set) tried.own_lengths.insert(inputs[index].name);
+    if (set.size() < open.size() && ScoresEachItem(spec, model, tried))
+      layout.own_lengths.merge(tried.own_lengths);
   }
   return layout;
 }
@@ -166,16 +160,7 @@ std::optional<Mapping::Layout> FindLayout(const ScorerSpec& spec, const std::sha
   return axis != likely || !rows.own_lengths.empty() ? std::optional(rows) : std::nullopt;
 }
 
-}  // namespace
-
-std::optional<double> Retime(const Checked& checked) {
-  const auto [scores, took] =
-      RunTwice(MadeUp(checked.mapping, checked.short_items), Now() + kLongRun + kGrowth * checked.short_took);
-  if (!scores.ok()) return std::nullopt;
-  return checked.item_us * Micros(took) / Micros(checked.short_took);
-}
-
-absl::StatusOr<Checked> WarmUp(const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+absl::StatusOr<Checked> CheckInItsLayout(const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
   absl::StatusOr<Mapping> by_shapes = Mapping::Make(spec, model, {});
   const size_t likely = by_shapes.ok() ? by_shapes->axis() : 0;
   // This comes first, so that a server's first faults are not taken for a layout's.
@@ -189,6 +174,21 @@ absl::StatusOr<Checked> WarmUp(const ScorerSpec& spec, const std::shared_ptr<Mod
   }
   const std::optional<Mapping::Layout> layout = FindLayout(spec, model, likely, passed);
   return layout ? RunTrials(Mapping::Make(spec, model, *layout)) : std::move(checked);
+}
+
+}  // namespace
+
+std::optional<double> Retime(const Checked& checked) {
+  const auto [scores, took] =
+      RunTwice(MadeUp(checked.mapping, checked.short_items), Now() + kLongRun + kGrowth * checked.short_took);
+  if (!scores.ok()) return std::nullopt;
+  return checked.item_us * Micros(took) / Micros(checked.short_took);
+}
+
+absl::StatusOr<Checked> WarmUp(const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+  absl::StatusOr<Checked> checked = CheckInItsLayout(spec, model);
+  if (checked.ok() && SurvivesEmptyLists(*checked)) checked->mapping.AllowEmptyLists();
+  return checked;
 }
 
 }  // namespace tariff::models

@@ -183,11 +183,22 @@ def test_a_history_and_its_weights_share_a_length_of_their_own(switch, keys):
         assert fleet.scores(IDS, context, x=IDS) == {item: item + length for item in IDS}
 
 
-def test_a_context_is_repeated_for_a_model_whose_rows_are_independent(switch):
+@pytest.mark.parametrize("items, length", [("n", "h"), (None, None)])
+def test_a_history_is_not_repeated_though_made_up_ids_are_only_padding(switch, items, length):
+    nodes = [models.node("Gather", ["table", "seen"], ["each"]), models.node("ReduceSum", ["each"], ["sum"]),
+             models.node("Add", ["x", "sum"], ["y"])]
+    ports = [("x", T.FLOAT, [items]), ("seen", T.INT64, [length])], [("y", T.FLOAT, [items])]
+    fleet = switch(models.model(nodes, *ports, table=np.array([0, 0, 1], np.float32)))
+    for count in (1, 5):
+        assert fleet.scores(IDS, {"seen": [2] * count}, x=IDS) == {item: item + count for item in IDS}
+
+
+@pytest.mark.parametrize("users, keys", [("n", ""), ("u", ""), ("n", "sample.user = [0, 0]")])
+def test_a_context_is_repeated_for_a_model_whose_rows_are_independent(switch, users, keys):
     nodes = [models.node("Gemm", ["x", "user"], ["all"], transB=1), models.node("EyeLike", ["all"], ["eye"]),
              models.node("Mul", ["all", "eye"], ["own"]), models.node("ReduceSum", ["own", "one"], ["y"])]
-    inputs = [(name, T.FLOAT, ["n", 2]) for name in ("user", "x")]
-    fleet = switch(models.model(nodes, inputs, [("y", T.FLOAT, ["n", 1])], one=[1]))
+    inputs = [("user", T.FLOAT, [users, 2]), ("x", T.FLOAT, ["n", 2])]
+    fleet = switch(models.model(nodes, inputs, [("y", T.FLOAT, ["n", 1])], one=[1]), keys)
     assert fleet.scores(IDS, {"user": [2.0, -1.0]}, x=X) == LINEAR
 
 

@@ -15,6 +15,8 @@ struct Port {
   std::string name;
   Element type = Element::kOther;
   Shape shape;
+  // By dimension, if the model gives any. Those of one name have one size.
+  std::vector<std::string> dimension_names{};
 
   bool operator==(const Port&) const = default;
 };

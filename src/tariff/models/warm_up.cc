@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/models/empty_lists.h"
@@ -124,7 +125,7 @@ Exact ListEffectIn(const Mapping::Layout& layout, const ScorerSpec& spec,
 }
 
 // Inputs may share a length of their own, as a history and its mask do, so sets of them are tried.
-Mapping::Layout WithOwnLengths(size_t axis, const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+Mapping::Layout WithFreeLengths(size_t axis, const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
   const std::vector<Port>& inputs = model->signature().inputs;
   std::vector<size_t> open;
   for (size_t index = 0; index < inputs.size(); ++index) {
@@ -140,11 +141,32 @@ Mapping::Layout WithOwnLengths(size_t axis, const ScorerSpec& spec, const std::s
   return layout;
 }
 
+std::string NameOf(const Port& port, size_t axis) {
+  return axis < port.dimension_names.size() ? port.dimension_names[axis] : "";
+}
+
+// An input that runs with any length has its own, unless the model names it like the items'. Runs overrule
+// the names only by an effect that they show, never by one that they miss.
+Mapping::Layout WithOwnLengths(size_t axis, const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+  Mapping::Layout layout = WithFreeLengths(axis, spec, model);
+  if (layout.own_lengths.empty() || ListEffectIn({axis}, spec, model) > kRounding) return layout;
+  // Its rows pair with the items', as on the diagonal of two towers' product.
+  if (ListEffectIn(layout, spec, model) > kRounding) return {axis};
+  std::set<std::string> of_items;
+  for (const Port& port : model->signature().inputs) {
+    if (!layout.own_lengths.contains(port.name)) of_items.insert(NameOf(port, axis));
+  }
+  of_items.erase("");
+  for (const Port& port : model->signature().inputs) {
+    if (of_items.contains(NameOf(port, axis))) layout.own_lengths.erase(port.name);
+  }
+  return layout;
+}
+
 // Nothing if the layout by the shapes, with the `likely` axis, stands. That one may have `passed` its trials.
 // Lists of [?, ?, 8] have their batch first, unless runs show that its rows affect each other.
 std::optional<Mapping::Layout> FindLayout(const ScorerSpec& spec, const std::shared_ptr<Model>& model,
                                           size_t likely, bool passed) {
-  const std::vector<Port>& inputs = model->signature().inputs;
   size_t axis = likely;
   if ((!passed || spec.listwise.value_or(false) || likely == 1) && AnyOpen(*model, 1) &&
       ScoresEachItem(spec, model, {1})) {
@@ -154,9 +176,7 @@ std::optional<Mapping::Layout> FindLayout(const ScorerSpec& spec, const std::sha
   }
   Mapping::Layout rows{axis};
   // A server may join calls along the first axis, where uneven lengths would shift other calls' rows.
-  if (axis == 0 && spec.server.empty() && inputs.size() > 1 &&
-      (!passed || ListEffectIn(rows, spec, model) > kRounding))
-    rows = WithOwnLengths(0, spec, model);
+  if (axis == 0 && spec.server.empty()) rows = WithOwnLengths(0, spec, model);
   return axis != likely || !rows.own_lengths.empty() ? std::optional(rows) : std::nullopt;
 }
 

@@ -37,7 +37,9 @@ Ort::Env& Environment() {
 Port PortOf(const Ort::AllocatedStringPtr& name, const Ort::TypeInfo& type) {
   if (type.GetONNXType() != ONNX_TYPE_TENSOR) return {name.get()};
   const auto tensor = type.GetTensorTypeAndShapeInfo();
-  return {name.get(), ElementOf(tensor.GetElementType()), tensor.GetShape()};
+  std::vector<const char*> names(tensor.GetDimensionsCount());
+  tensor.GetSymbolicDimensions(names.data(), names.size());
+  return {name.get(), ElementOf(tensor.GetElementType()), tensor.GetShape(), {names.begin(), names.end()}};
 }
 
 // Converters of classifiers give each item's probabilities as a map from its classes, by default.

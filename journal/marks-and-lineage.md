@@ -41,8 +41,9 @@ And we thought that to put back a restore's disks was as good as to order it aga
 | option | verdict |
 | --- | --- |
 | At a cold start, ask every member of etcd. | No start while one is down, and `--store` may name a load balancer. |
-| Save every version. | A flush on the coordinator's thread for each plan. |
-| Save each change, and use the file only if the store lacks it. | Taken. An ordinary restart is just as it was. Plans since the last change can still be lost, so after such a fault and a restart of all nodes, a host can state a lower number for the same policy. |
+| Save each change, on the coordinator's thread. | Our first choice. Plans could still be lost, and [a host's number fell](bugs/folders-did-not-keep-their-promise.md). |
+| Save every version on another thread, and release none before half have. | Exact, but full disks would keep a cap from the fleet, and hosts from starting. |
+| The same, but a release waits 0.3 s at most. An acknowledgement waits for good. | Taken. The file is used only if the store lacks it, so an ordinary restart is just as it was. |
 
 We first left an empty store to start a new fleet, since it names none to look up. An independent, model-run check lost a cap that way at once. So the folder also says which fleet
 last had this coordinator's name, authority and prefix.

@@ -10,5 +10,6 @@
 
 ## What is left
 
-A coordinator cannot sign a version that it does not hold. That is so if all have restarted while the store is down (`KnownBugSigners.*`), and, by reading, if the store has a later version than
-the routers, which too few coordinators run to release. Signing a router's copy would mend both, and was not built: the new key would then vouch for whatever the stolen one had made up.
+A coordinator cannot sign a version that it does not hold. If all restart while the store is down, each now takes up the version in its folder, once a router shows that this is the running fleet's (`Signers.*InTheirFolders`).
+
+Without folders no fix exists (`KnownBugSigners.*`). The routers' copy is then the only one, and its only signature is the revoked key's. A true copy and a forged one look the same, so the new key would vouch for whatever the stolen one had made up.

@@ -137,7 +137,7 @@ void AddCoordinator(CLI::App& app, const lab::Parts& parts) {
                   "Makes --store an etcd of your own, in which all of the fleet's keys start with this")
       ->check(Utf8Text());
   command.add_option("--policy", flags->policy, "Becomes version 1 if the store is empty")->type_name("FILE");
-  command.add_option("--data", flags->data, "Where to keep the last change, in case the store loses it")
+  command.add_option("--data", flags->data, "Where to keep the last version, in case the store loses it")
       ->type_name("DIR");
 }
 

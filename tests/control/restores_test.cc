@@ -2,6 +2,7 @@
 #include <map>
 #include <set>
 
+#include "control/folders.h"
 #include "control/small_fleet.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/lineage.h"
@@ -264,22 +265,9 @@ TEST_F(Restores, RoutersThatHoldAnEarlierOneTakeTheNextThoughTheyWereNotHeard) {
     EXPECT_EQ(Node(matcher).snapshot()->policy().fleet_budget(), 0.95);
 }
 
-struct Disks {
-  lab::sim::Options With(lab::sim::Options options) {
-    options.parts.coordinator = [this](CoordinatorConfig config, Network& network, Store& store) {
-      SnapshotPtr& disk = saved[config.name];
-      config.save = [&disk](const Snapshot& version) { disk = Snapshot::Make(version.state()).value(); };
-      config.load = [&disk](std::optional<uint64_t>) { return disk; };
-      return MakeCoordinator(std::move(config), network, store);
-    };
-    return options;
-  }
-  std::map<std::string, SnapshotPtr> saved;
-};
-
-class CoordinatorsWithDisks : protected Disks, public Restores {
+class CoordinatorsWithDisks : protected Folders, public Restores {
  protected:
-  CoordinatorsWithDisks() : Restores(With(Options())) {}
+  CoordinatorsWithDisks() : Restores(With(Options())) { Attach(run_); }
 };
 
 TEST_F(CoordinatorsWithDisks, RefillAStoreThatWentBackWhileEveryNodeRestarted) {
@@ -302,6 +290,52 @@ TEST_F(CoordinatorsWithDisks, StartNoNewFleetOnAStoreThatComesBackEmpty) {
   Restart(AllNodes());
   RunFor(5s);
   EXPECT_EQ(StoredBudget(), 0.5);
+}
+
+TEST_F(CoordinatorsWithDisks, OneWithANewDiskStartsNoFleetBeforeTheOthersHaveReadTheStore) {
+  SetBudget(0.5);
+  for (const NodeId node : AllNodes()) engine().Kill(node);
+  store().Rewind(0);
+  saved[run_.fleet().layout().nodes[coordinators_[0]].name] = nullptr;
+  Cut([&](NodeId a, NodeId b) {
+    return Is(a, Kind::kStore) && Is(b, Kind::kCoordinator) && b != coordinators_[0];
+  });
+  for (const NodeId node : AllNodes()) engine().Start(node);
+  RunFor(3s);
+  Heal();
+  RunFor(6s);
+  EXPECT_EQ(StoredBudget(), 0.5);
+}
+
+TEST_F(CoordinatorsWithDisks, NoHostsVersionFallsThoughOnlyPlansWereLost) {
+  SetBudget(0.5);
+  const size_t old_disk = store().versions().size();
+  const Version rewound = store().newest()->version();
+  const NodeId matcher = All(Kind::kMatcher).front();
+  flush = 150ms;
+  for (int step = 0; step < 30'000 && Node(matcher).version() <= rewound; ++step) RunFor(1ms);
+  const Version released = Node(matcher).version();
+  ASSERT_GT(released, rewound);
+  store().Rewind(old_disk);
+  Restart(AllNodes());
+  for (int step = 0; step < 1000 && Metric(Kind::kHost, "tariff_serving") < 6; ++step) RunFor(10ms);
+  EXPECT_GE(Metric(Kind::kHost, "tariff_version") / 6, static_cast<double>(Number(released)));
+}
+
+TEST_F(CoordinatorsWithDisks, FullOnesAcknowledgeNoChangeButHoldUpNone) {
+  full = true;
+  wire::AdminRequest request;
+  request.mutable_change()->set_id(7);
+  request.mutable_change()->mutable_budget()->set_share(0.5);
+  const auto acknowledged = std::make_shared<bool>();
+  run_.Ask(request,
+           [=](Time, const wire::AdminResponse& response) { *acknowledged = response.has_changed(); });
+  RunFor(1s);
+  EXPECT_EQ(Node(All(Kind::kMatcher).back()).snapshot()->policy().fleet_budget(), 0.5);
+  RunFor(3s);
+  EXPECT_FALSE(*acknowledged);
+  full = false;
+  EXPECT_TRUE(Ask(request).has_changed());
 }
 
 class DisksInTurmoil : public CoordinatorsWithDisks, public testing::WithParamInterface<int> {};

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "control/folders.h"
 #include "failures/liar.h"
 #include "failures/trial.h"
 
@@ -59,7 +60,8 @@ class Signers : public testing::Test {
                                 Ledger* ledger) {
       return MakeHost(std::move(config), keyed_.emplace_back(network, 0, at_hosts_), ranker, lanes, ledger);
     };
-    return trial_.emplace(Script(duration, kThreeRegions, events), options);
+    return trial_.emplace(Script(duration, kThreeRegions, events),
+                          folders_ ? folders_->With(options) : options);
   }
   // Whether a host that restarts now serves within 2 s.
   bool HostComesBack(Duration now) {
@@ -82,6 +84,7 @@ class Signers : public testing::Test {
   std::vector<int> at_gateways_;
   std::vector<int> at_hosts_;
   std::deque<Keyed> keyed_;
+  std::optional<Folders> folders_;
   std::optional<Trial> trial_;
 };
 
@@ -145,7 +148,18 @@ TEST_F(Signers, ACoordinatorThatRestartsAloneSignsItThoughALaterOneWasNeverRelea
   EXPECT_TRUE(HostComesBack(5s));
 }
 
-// They have no version to sign, and a router's copy may be the work of the key that is being revoked.
+TEST_F(Signers, CoordinatorsThatAllRestartWithoutTheStoreSignTheVersionInTheirFolders) {
+  folders_.emplace();
+  Trial& trial = Begin(8s, R"({ at_s = 2, do = "kill", role = "store" },
+                              { at_s = 3, for_s = 0.5, do = "kill", role = "control" })");
+  folders_->Attach(trial.run());
+  trial.run().RunUntil(5s);
+  at_hosts_ = first_six_;
+  EXPECT_TRUE(HostComesBack(5s));
+}
+
+// Without folders they have no version to sign, and a router's copy may be the work of the key that is being
+// revoked.
 using KnownBugSigners = Signers;
 TEST_F(KnownBugSigners, CoordinatorsThatAllRestartWithoutTheStoreCannotReplaceARevokedSignature) {
   Trial& trial = Begin(8s, R"({ at_s = 2, do = "kill", role = "store" },

@@ -150,11 +150,9 @@ void MeshCoordinator::OnVersion(Time now) {
   refill_.OnVersion();
   election_.OnVersion(now, *snapshot());
   const uint64_t change = snapshot()->state().change().version();
-  if (std::exchange(change_version_, change) != change) {
-    changed_at_ = now;
-    // Before its word counts towards an acknowledgement.
-    if (config_.save) config_.save(*snapshot());
-  }
+  if (std::exchange(change_version_, change) != change) changed_at_ = now;
+  in_folder_ = nullptr;
+  Save();
   if (changed_at_ == now && ChangeMayIdleLanes(now)) tick_at_ = now;
   stages_.Adopt(snapshot());
   quorum_.OnVersion(now);
@@ -175,6 +173,8 @@ void MeshCoordinator::DoRound(Time now) {
   store_.SetProbers(HearsPlanner(now) ? quorum_.others() + 1 : 1);
   store_.Tick(now);
   TakeOffer(now);
+  TakeUpSavedForRouters(now);
+  Save();
   if (now >= shown_at_ + kHeardWithin && (IsOutsideHistory() || quorum_.HearsAnotherHistory(now)))
     ShowVersion(now);
   if (slept_on_ && now >= resumed_at_ + kHeardWithin) {
@@ -219,6 +219,28 @@ void MeshCoordinator::DoRound(Time now) {
 void MeshCoordinator::OnPeerState(Time now, SnapshotPtr state) {
   if (!offered_ || offered_->version() < state->version()) offered_ = std::move(state);
   TakeOffer(now);
+}
+
+// One at a time. After a failure, the next round tries again.
+void MeshCoordinator::Save() {
+  if (!config_.save || quorum_.saved() == version() || std::exchange(saving_, true)) return;
+  config_.save(snapshot(), [this, number = version()](Time at, bool saved) {
+    saving_ = false;
+    if (!saved) return;
+    quorum_.OnSaved(at, number);
+    Save();
+  });
+}
+
+// Without the store, only its own copy lets it sign the routers' version again. Theirs may be the work of a
+// key that has since been revoked. They do show that the folder is not that of a former fleet.
+void MeshCoordinator::TakeUpSavedForRouters(Time now) {
+  if (!in_folder_ || store_.EverReached() || now < started_at_ + kWarmUp) return;
+  const auto follows_it = [&](const Peer* peer) {
+    return !peer->Is(wire::Hello::HOST) && peer->hello.fleet() == in_folder_->state().fleet() &&
+           peer->version <= in_folder_->version();
+  };
+  if (std::ranges::any_of(peers(), follows_it)) store_.BeforeFirst(now, nullptr);
 }
 
 // It then acts as if it had never been restarted.

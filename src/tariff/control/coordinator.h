@@ -29,9 +29,9 @@ struct CoordinatorConfig {
   std::function<int64_t()> unix_ms{};
   // How the learner's rounds and the planner's large solutions run. A daemon gives them threads.
   std::launch learning = std::launch::deferred;
-  // If it has a disk: these keep the version of its last change, and give that of a fleet, or null. An empty
-  // store names no fleet.
-  std::function<void(const Snapshot&)> save{};
+  // If it has a folder. `save` tells later, on the role's thread, whether it has succeeded. `load` gives the
+  // last saved version of a fleet, or of the last fleet, or null.
+  std::function<void(const SnapshotPtr&, const Store::Callback<bool>&)> save{};
   std::function<SnapshotPtr(std::optional<uint64_t> fleet)> load{};
 };
 

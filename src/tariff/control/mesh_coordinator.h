@@ -34,8 +34,9 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void Start(Time now) override {
     started_at_ = ticked_at_ = tick_at_ = now;
     Restart(now);
+    if (config_.load) in_folder_ = config_.load(std::nullopt);
     KeepLinks(now, config_.peers);
-    quorum_.Start(now);
+    quorum_.Start(now, /*has_folder=*/config_.save != nullptr);
     store_.Start(now);
   }
 
@@ -118,6 +119,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     if (!peer.Is(wire::Hello::COORDINATOR)) return;
     *beat.mutable_tip() = tip();
     beat.set_store(store_.Identity(now));
+    if (quorum_.saved())
+      beat.set_saved_version(Number(snapshot() ? *quorum_.saved() : IdOf(in_folder_).number));
   }
   Time NextTick() const override { return std::min(NextRound(), leasing_.NextWake()); }
   void OnTick(Time now) override {
@@ -147,6 +150,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     election_.Restart(now);
     warm_at_ = now + kWarmUp;
   }
+  void Save();
+  void TakeUpSavedForRouters(Time now);
   void TakeUpSaved(Time now, const SnapshotPtr& first);
   void TakeOffer(Time now);
   // Only higher numbers are offered unasked. Its colleagues can now refill the store, or stop writing to it.
@@ -225,6 +230,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   absl::flat_hash_set<size_t> filed_;
   Time filed_since_ = kLongAgo;
   wire::CellReport parsed_;  // kept for its memory
+  // What its folder held at the start, until it has a version.
+  SnapshotPtr in_folder_;
   // A colleague's state, until it may be adopted.
   SnapshotPtr offered_;
   // What it had released when it was last stopped, until the store and its colleagues have had time to speak.
@@ -250,6 +257,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   Time changed_at_ = kLongAgo;
   bool shared_changing_ = false;
   bool writing_ = false;
+  bool saving_ = false;
   bool draining_ = false;
   uint64_t plans_ = 0;
   uint64_t failed_plans_ = 0;

@@ -1,16 +1,22 @@
 #include "tariff/control/quorum.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/admin/response.h"
 #include "tariff/mesh/read_proof.h"
+#include "tariff/mesh/store.h"
 #include "tariff/policy/lineage.h"
 
 namespace tariff {
 namespace {
 
 constexpr Duration kAskAgain = FromMillis(250);
+// How long a release, and then an acknowledgement, waits for folders.
+constexpr Duration kReleaseUnsaved = FromMillis(300);
+constexpr Duration kFailUnsaved = FromMillis(1000);
 // A version that is dropped is only skipped.
 constexpr size_t kMostUnreleased = 16;
 
@@ -81,7 +87,16 @@ absl::Status Quorum::CheckShared(Time now, uint64_t store) const {
 
 void Quorum::OnVersion(Time now) {
   if (unreleased_.size() == kMostUnreleased) unreleased_.pop_front();
-  unreleased_.push_back(mesh_.snapshot());
+  unreleased_.push_back({mesh_.snapshot(), now});
+  Announce(now);
+}
+
+void Quorum::OnSaved(Time now, Version version) {
+  saved_ = version;
+  Announce(now);
+}
+
+void Quorum::Announce(Time now) {
   for (Peer* colleague : mesh_.coordinators()) {
     if (colleague->beat_period < kWordLasts) mesh_.SendBeat(now, *colleague);
   }
@@ -130,33 +145,70 @@ bool Quorum::Holds(const wire::Beat& word, const Snapshot& version) const {
                              AccountsFor(mesh_.snapshot()->state(), word.tip()));
 }
 
+std::optional<Version> Quorum::SavedByHalf(const std::map<std::string, const wire::Beat*>& words,
+                                           const Snapshot& version) const {
+  std::vector<Version> saved = {saved_.value_or(version.version())};
+  for (const auto& [name, word] : words) {
+    if (Holds(*word, version))
+      saved.push_back(word->has_saved_version() ? Version{word->saved_version()} : version.version());
+  }
+  if (saved.size() < Half()) return std::nullopt;
+  std::ranges::sort(saved, std::greater());
+  return std::min(saved[Half() - 1], version.version());
+}
+
 void Quorum::Release(Time now) {
-  if (unreleased_.empty()) return;
+  if (unreleased_.empty() && saved_by_half_ >= IdOf(released_).number) return;
   const std::map<std::string, const wire::Beat*> words = Words(now);
-  const auto newest = std::find_if(unreleased_.rbegin(), unreleased_.rend(), [&](const SnapshotPtr& version) {
-    const size_t holders =
-        std::ranges::count_if(words, [&](const auto& word) { return Holds(*word.second, *version); });
+  const auto newest = std::find_if(unreleased_.rbegin(), unreleased_.rend(), [&](const Unreleased& next) {
+    const Version number = next.version->version();
+    const std::optional<Version> saved = SavedByHalf(words, *next.version);
     // Nothing is older than the first version, so a new fleet need not wait.
-    return holders + 1 >= Half() || version->version() == Version{1};
+    return saved == number || (saved && now >= next.since + kReleaseUnsaved) || number == Version{1};
   });
-  if (newest == unreleased_.rend()) return;
-  released_ = *newest;
-  unreleased_.erase(unreleased_.begin(), newest.base());
-  mesh_.OfferVersion();
-  for (Waiting& waiting : std::exchange(waiting_, {}))
-    SendAfter(waiting.version, waiting.link, std::move(waiting.message));
+  if (newest != unreleased_.rend()) {
+    released_ = newest->version;
+    unreleased_.erase(unreleased_.begin(), newest.base());
+    mesh_.OfferVersion();
+  }
+  if (!released_) return;
+  const Version saved = SavedByHalf(Words(now), *released_).value_or(Version{});
+  if (saved > saved_by_half_) {
+    saved_by_half_ = saved;
+    unsaved_since_ = kNever;
+  }
+  if (saved_by_half_ < released_->version()) unsaved_since_ = std::min(unsaved_since_, now);
+  folders_fail_ = unsaved_since_ <= now - kFailUnsaved;
+  for (Waiting& waiting : std::exchange(waiting_, {})) {
+    if (!TryToSend(waiting)) waiting_.push_back(std::move(waiting));
+  }
+}
+
+bool Quorum::TryToSend(Waiting& waiting) {
+  if (!released_ || waiting.version > released_->version()) return false;
+  if (waiting.message.admin_response().has_changed() && waiting.version > saved_by_half_) {
+    if (!folders_fail_) return false;
+    wire::AdminResponse failure = FailedResponse(absl::UnavailableError(absl::StrCat(
+        "version ", Number(waiting.version),
+        " takes effect, but too few coordinators could save it in their folders; see their logs")));
+    failure.set_tag(waiting.message.admin_response().tag());
+    *waiting.message.mutable_admin_response() = std::move(failure);
+  }
+  network_.Send(waiting.link, std::move(waiting.message));
+  return true;
 }
 
 void Quorum::SendAfter(Version version, LinkId link, wire::Message message) {
-  if (released_ && released_->version() >= version) return network_.Send(link, std::move(message));
+  Waiting next{version, link, std::move(message)};
+  if (TryToSend(next)) return;
   std::erase_if(waiting_, [&](const Waiting& earlier) {
     return earlier.link == link && earlier.message.has_read_reply() &&
-           earlier.message.read_reply().id() != message.read_reply().id();
+           earlier.message.read_reply().id() != next.message.read_reply().id();
   });
   const auto same = [&](const Waiting& earlier) {
     return earlier.link == link && earlier.message.has_read_reply() && earlier.version <= version;
   };
-  if (std::ranges::none_of(waiting_, same)) waiting_.push_back({version, link, std::move(message)});
+  if (std::ranges::none_of(waiting_, same)) waiting_.push_back(std::move(next));
 }
 
 void Quorum::Answer(LinkId link, const wire::ReadRequest& request, const Snapshot& found, bool partial) {
@@ -256,6 +308,7 @@ void Quorum::FinishPoll(Time now) {
 }
 
 void Quorum::OnTick(Time now) {
+  Release(now);
   if (!served_.empty()) FinishPoll(now);
   if (!served_.empty() && now >= asked_at_ + kAskAgain) AskColleagues(now);
   // By then its predecessor's word has lapsed everywhere, though clocks drift.

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -14,6 +15,9 @@ namespace tariff {
 // the coordinators hold it, so a *poll* of over half finds every version that a router or host ever had. Only
 // coordinators that have caught up since their own start answer a poll. A poll of just half is *partial*.
 // model/README.md has the argument.
+//
+// A coordinator with a folder counts towards an acknowledgement only once it has saved the version. A release
+// waits for that too, but only briefly: a bad disk must hold up no cap.
 class Quorum {
  public:
   // A colleague's word that it holds a version counts for this long, since it may restart and forget.
@@ -25,9 +29,15 @@ class Quorum {
     members_[""] = {name_, std::move(region)};
   }
 
-  void Start(Time now) { started_at_ = now; }
+  void Start(Time now, bool has_folder) {
+    started_at_ = now;
+    if (has_folder) saved_ = Version{};
+  }
   // The coordinator has a newer version.
   void OnVersion(Time now);
+  void OnSaved(Time now, Version version);
+  // The newest that this process has put in its folder. Absent if it has none.
+  std::optional<Version> saved() const { return saved_; }
   // Any message of another coordinator.
   void OnColleagueMessage(Time now, const Peer& colleague, const wire::Message& message);
   void OnTick(Time now);
@@ -80,7 +90,8 @@ class Quorum {
   Time current_at() const { return current_at_; }
   // Answers it with what the store or a poll has found.
   void Answer(LinkId link, const wire::ReadRequest& request, const Snapshot& found, bool partial = false);
-  // Sends the message once the version is released, and routers have been sent it.
+  // Sends the message once the version is released, and routers have been sent it. An acknowledgement also
+  // waits for half of the folders.
   void SendAfter(Version version, LinkId link, wire::Message message);
 
  private:
@@ -88,6 +99,10 @@ class Quorum {
     Version version{};
     LinkId link{};
     wire::Message message;
+  };
+  struct Unreleased {
+    SnapshotPtr version;
+    Time since;
   };
   struct Member {
     std::string name;
@@ -106,7 +121,13 @@ class Quorum {
   // Whether `names` are all the coordinators of one region, by those that it knows of.
   bool AreOneRegion(const std::set<std::string>& names) const;
   bool Holds(const wire::Beat& word, const Snapshot& version) const;
+  // The newest version that half of the coordinators have saved, among those that hold `version`. One
+  // without a folder need only hold it. Nothing if fewer than half do.
+  std::optional<Version> SavedByHalf(const std::map<std::string, const wire::Beat*>& words,
+                                     const Snapshot& version) const;
+  void Announce(Time now);
   void Release(Time now);
+  bool TryToSend(Waiting& waiting);
   // Those that have answered the poll with a version that the coordinator has, or has passed.
   std::set<std::string> Answered() const;
   bool IsPartial(Time now) const;
@@ -131,7 +152,13 @@ class Quorum {
   bool polled_ = false;
 
   SnapshotPtr released_;
-  std::deque<SnapshotPtr> unreleased_;
+  std::optional<Version> saved_;
+  // No later than the released one.
+  Version saved_by_half_{};
+  // Since when that has been behind and has not risen, and whether that is too long to wait.
+  Time unsaved_since_ = kNever;
+  bool folders_fail_ = false;
+  std::deque<Unreleased> unreleased_;
   std::vector<Waiting> waiting_;
 
   // The poll under way is for `served_`, who asked before it started.

@@ -52,8 +52,10 @@ bool Refill::MayStartFleet() const {
   if (config_.new_fleet == CoordinatorConfig().new_fleet) return true;
   std::set<std::string_view> others;
   for (const Peer* peer : mesh_.coordinators()) {
-    if (peer->version != Version{}) return false;
-    if (peer->hello.name() != config_.name) others.insert(peer->hello.name());
+    if (peer->version != Version{} || peer->beat.saved_version() != 0) return false;
+    // Only a beat tells of its folder.
+    if (peer->hello.name() != config_.name && peer->beat.ByteSizeLong() > 0)
+      others.insert(peer->hello.name());
   }
   return others.size() >= quorum_.others();
 }

@@ -90,13 +90,14 @@ class StoreLink {
   const SnapshotPtr& known() const { return known_; }
   // That of one which it had before this process began, and which the store then lacked. Otherwise 0.
   Version recalled() const { return recalled_; }
+  // Runs that hook, unless a version is known.
+  void BeforeFirst(Time now, const SnapshotPtr& stored);
   void Know(SnapshotPtr newest);
   // A number that no other call, and no other process, draws.
   uint64_t Draw(Time now);
 
  private:
   void StartRead(Time now);
-  void BeforeFirst(Time now, const SnapshotPtr& stored);
   void OnRead(Time now, const SnapshotPtr& stored, Version known, const std::vector<SnapshotPtr>& rivals);
   void Write(Time now, VersionId expected, wire::State next, Store::Callback<absl::Status> done);
   void HandOver(Time now, const SnapshotPtr& stored) {

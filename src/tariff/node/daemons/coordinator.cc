@@ -2,13 +2,37 @@
 
 #include <spdlog/spdlog.h>
 
+#include <memory>
+#include <utility>
+
 #include "tariff/live/live_page.h"
+#include "tariff/net/errands.h"
 #include "tariff/node/seed.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/store/etcd_store.h"
-#include "tariff/store/last_change.h"
+#include "tariff/store/last_version.h"
 
 namespace tariff {
+namespace {
+
+void UseFolder(const store::LastVersion& disk, const Loop& loop, CoordinatorConfig& config) {
+  config.load = [disk](std::optional<uint64_t> fleet) {
+    return disk.Load(fleet ? *fleet : disk.LastFleet());
+  };
+  config.save = [disk, post = loop.Poster(), works = std::make_shared<bool>(true)](
+                    const SnapshotPtr& version, const Store::Callback<bool>& done) {
+    RunErrand([=] {
+      const absl::Status saved = disk.Save(*version);
+      post([=] {
+        if (std::exchange(*works, saved.ok()) && !saved.ok())
+          spdlog::error("versions are not being saved: {}", std::string(saved.message()));
+        done(Now(), saved.ok());
+      });
+    });
+  };
+}
+
+}  // namespace
 
 absl::Status RunCoordinator(Node& node, CoordinatorOptions options) {
   absl::Status outcome;
@@ -35,13 +59,10 @@ absl::Status RunCoordinator(Node& node, CoordinatorOptions options) {
     node.Follow(*std::move(credential));
   }
   node.collect = [&](MetricSink& sink) { (*store)->Collect(sink); };
-  const absl::StatusOr<store::LastChange> disk =
-      store::LastChange::Open(options.data, options.role.name, options.store);
+  const absl::StatusOr<store::LastVersion> disk =
+      store::LastVersion::Open(options.data, options.role.name, options.store);
   if (!disk.ok()) return disk.status();
-  options.role.save = [&](const Snapshot& version) { disk->Save(version); };
-  options.role.load = [&](std::optional<uint64_t> fleet) {
-    return disk->Load(fleet ? *fleet : disk->LastFleet());
-  };
+  if (disk->has_folder()) UseFolder(*disk, node.loop(), options.role);
   // So that all coordinators can be given the same list.
   std::erase(options.role.peers, options.listen);
   options.role.seed = node.seed();

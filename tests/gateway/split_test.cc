@@ -95,6 +95,21 @@ TEST_F(StagedGateway, PublishesItsDrawAndCountsWhatCallersRefuseForAStagedDeadli
   EXPECT_EQ(Refused(false), 0);
 }
 
+TEST_F(StagedGateway, GivesEachSideItsOwnNameWhicheverReleaseTheHostRuns) {
+  candidate().mutable_depths(1)->set_name("renamed");
+  Change(kWide);
+  for (uint64_t user = 1; user <= 40; ++user) {
+    v1::RankRequest request;
+    request.set_user_id(user);
+    Ask(caller_, request);
+    const bool staged = works_.back().study().candidate();
+    wire::Reply reply;
+    reply.mutable_answer()->set_depth(staged && user % 2 == 0 ? "renamed~new" : "wide");
+    Reply(reply);
+    EXPECT_EQ(responses_[caller_].back().answer().depth(), staged ? "renamed" : "wide");
+  }
+}
+
 TEST(OutcomeSieve, DropsRepeatsAndAbsurdOutcomesButNotARareLossOfAllQuality) {
   OutcomeSieve sieve;
   for (int report = 0; report < 2; ++report) {

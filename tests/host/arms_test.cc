@@ -1,5 +1,6 @@
 // Under a staged change, a host answers at a depth of the request's own side, and by that side's name for it.
 #include "host/scheduler_rig.h"
+#include "tariff/economy/depth_names.h"
 
 namespace tariff {
 namespace {
@@ -36,13 +37,14 @@ class ArmsAtAHost : public SchedulerRig {
 
 TEST_F(ArmsAtAHost, AnAnswerHasItsOwnSidesNameWhenItLeavesTheHost) {
   EXPECT_EQ(ServeWidest(false), "widest");
-  EXPECT_EQ(ServeWidest(true), "medium");
+  EXPECT_EQ(CandidatesName(nullptr, ServeWidest(true)), "medium");
+  EXPECT_EQ(CandidatesName(&pipeline(), ServeWidest(true)), "medium");
 }
 
 TEST_F(ArmsAtAHost, APinnedRequestFallsBackOnlyToItsOwnSidesDepths) {
   item_us_["light"] = 150;
   EXPECT_EQ(ServeWidest(false), "wide");
-  EXPECT_EQ(ServeWidest(true), "wide");
+  EXPECT_EQ(CandidatesName(nullptr, ServeWidest(true)), "wide");
 }
 
 TEST_F(ArmsAtAHost, ATrialsUserIsNotAnsweredAtADepthThatItsEstimateLeavesOut) {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "tariff/economy/depth_names.h"
 #include "tariff/economy/product_salt.h"
 #include "tariff/learn/sample.h"
 
@@ -64,6 +65,7 @@ uint64_t Estimators::ModelOf(ProductId product) const {
 }
 
 void Estimators::OnAnswer(ProductId product, const wire::Work& work, v1::Answer& answer, bool provisional) {
+  if (work.study().candidate()) UseCandidatesNames(snapshot_->pipelines().WithId(product).get(), answer);
   Product* found = products_.Find(product);
   if (found == nullptr) return answer.clear_measured();
   provisional ? found->estimator.Complete(work, answer) : found->estimator.OnAnswer(work, answer);

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/economy/depth_names.h"
 #include "tariff/host/contain.h"
 #include "tariff/host/job.h"
 #include "tariff/mesh/cause.h"
@@ -24,19 +25,6 @@ absl::Status Trim(Ranked& ranked, uint32_t wanted) {
   ranked.items.resize(wanted);
   if (!ranked.scores.empty()) ranked.scores.resize(wanted);
   return absl::OkStatus();
-}
-
-// Only the host knows which version ran, and the rollout may have ended before a router sees the answer.
-void NameAsCandidate(const Pipeline& pipeline, v1::Answer& answer) {
-  const auto rename = [&](std::string& name) {
-    const std::optional<int> depth = pipeline.catalog().FindDepth(name);
-    if (depth && Has(pipeline.SeenBy(true).enabled(), *depth))
-      name = pipeline.SeenBy(true).depths()[*depth].name;
-  };
-  rename(*answer.mutable_depth());
-  if (!answer.has_explanation()) return;
-  for (v1::Explanation::Step& step : *answer.mutable_explanation()->mutable_steps())
-    rename(*step.mutable_depth());
 }
 
 }  // namespace
@@ -111,7 +99,7 @@ int Job::Answer(v1::Answer& answer) {
   if (sampled_ || costs_.callers_costs()) costs_.Report(*answer.mutable_measured());
   if (sampled_ && !resumed()) MeasureQuality(*answer.mutable_measured());
   if (explanation_) Explain(concluded_, *answer.mutable_explanation() = *explanation_);
-  if (candidate_ && pipeline_.staged()) NameAsCandidate(pipeline_, answer);
+  if (candidate_) MarkCandidatesNames(pipeline_, answer);
   return concluded_;
 }
 

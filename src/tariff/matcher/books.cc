@@ -2,14 +2,17 @@
 
 #include <utility>
 
+#include "tariff/economy/depth_names.h"
 #include "tariff/economy/estimate.h"
 
 namespace tariff {
 namespace {
 
 // The host may have a newer version, which numbers the depths otherwise.
-std::optional<int> DepthOf(const Catalog& catalog, const wire::Reply& reply) {
+std::optional<int> DepthOf(const Pipeline& pipeline, const wire::Work& work, const wire::Reply& reply) {
+  const Catalog& catalog = pipeline.SeenBy(work.study().candidate());
   const std::string& name = reply.answer().depth();
+  if (work.study().candidate()) return catalog.FindDepth(CandidatesName(&pipeline, name));
   const bool alike = reply.depth() < catalog.depths().size() && catalog.depths()[reply.depth()].name == name;
   return alike ? static_cast<int>(reply.depth()) : catalog.FindDepth(name);
 }
@@ -138,14 +141,17 @@ void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
   answered_at_ = now;
   if (!reply.provisional()) ++answers_;
   if (!reply.provisional() && account != nullptr) account->latencies.Add(now - order.started);
-  if (const auto depth =
-          catalog != nullptr && !reply.provisional() ? DepthOf(*catalog, reply) : std::nullopt) {
+  if (const auto depth = catalog != nullptr && !reply.provisional() ? DepthOf(*account->pipeline, work, reply)
+                                                                    : std::nullopt) {
     ++account->answers_by_depth[*depth];
     account->worth += TrueWorth(work, *depth);
     account->lane_time += Duration(reply.lane_us());
     market_.OnAnswer(now, order.trade.match, *depth, now - order.matched_at);
-    if (order.logged && config_.on_decision)
-      config_.on_decision({account->pipeline->catalog(), work, answer});
+    if (order.logged && config_.on_decision) {
+      std::optional<v1::Answer> renamed;
+      if (work.study().candidate()) UseCandidatesNames(account->pipeline.get(), renamed.emplace(answer));
+      config_.on_decision({account->pipeline->catalog(), work, renamed ? *renamed : answer});
+    }
   }
   // The host may have joined this copy with one that another matcher logs.
   if (answer.has_explanation() && (work.study().explained_for_log() || !work.request().explain()))

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 
 namespace tariff {
 
@@ -16,26 +17,34 @@ void ArmSums::Write(wire::ArmReport& report) const {
     if (std::ranges::none_of(arm, [&](const UserMean& mean) { return mean.bucket(bucket).weight > 0; }))
       continue;
     report.add_rows(row);
-    for (const UserMean& mean : arm) {
-      report.add_sums(static_cast<float>(mean.bucket(bucket).total));
-      report.add_sums(static_cast<float>(mean.bucket(bucket).weight));
+    for (int measure = 0; measure < kMeasures; ++measure) {
+      auto& sums = measure < kNetWorth ? *report.mutable_sums() : *report.mutable_more_sums();
+      sums.Add(static_cast<float>(arm.at(measure).bucket(bucket).total));
+      sums.Add(static_cast<float>(arm.at(measure).bucket(bucket).weight));
     }
   }
 }
 
 void ArmSums::Merge(const wire::ArmReport& report) {
-  if (report.sums_size() != int64_t{report.rows_size()} * 2 * kMeasures ||
-      !std::ranges::all_of(report.rows(), [](uint32_t row) { return row < 2 * kUserBuckets; }) ||
-      !std::ranges::all_of(report.sums(), [](float sum) { return std::isfinite(sum); }))
+  const int more = IsPartial(report) ? 0 : kMeasures - kNetWorth;
+  const auto is_sound = [&](const auto& sums, int measures) {
+    return sums.size() == int64_t{report.rows_size()} * 2 * measures &&
+           std::ranges::all_of(sums, [](float sum) { return std::isfinite(sum); });
+  };
+  if (!is_sound(report.sums(), kNetWorth) || !is_sound(report.more_sums(), more) ||
+      !std::ranges::all_of(report.rows(), [](uint32_t row) { return row < 2 * kUserBuckets; }))
     return;
-  int next = 0;
-  for (const uint32_t row : report.rows()) {
-    for (UserMean& mean : means_.at(row / kUserBuckets)) {
-      if (report.sums(next + 1) > 0)
-        mean.Merge(row % kUserBuckets, {report.sums(next), report.sums(next + 1)});
-      next += 2;
+  const auto merge = [&](const auto& sums, int first, int measures) {
+    int next = 0;
+    for (const uint32_t row : report.rows()) {
+      for (UserMean& mean : std::span(means_.at(row / kUserBuckets)).subspan(first, measures)) {
+        if (sums[next + 1] > 0) mean.Merge(row % kUserBuckets, {sums[next], sums[next + 1]});
+        next += 2;
+      }
     }
-  }
+  };
+  merge(report.sums(), 0, kNetWorth);
+  merge(report.more_sums(), kNetWorth, more);
 }
 
 }  // namespace tariff

@@ -16,6 +16,11 @@ inline constexpr double kRegionShare = 0.9;
 // Names one step of one rollout, so that nothing is counted for another. It is never 0.
 uint32_t StepKey(const wire::Rollout& rollout, wire::Rollout::Step step);
 
+// Whether it comes from a gateway of 0.4.0, which counts neither errors nor what lane time costs.
+inline bool IsPartial(const wire::ArmReport& report) {
+  return !report.rows().empty() && report.more_sums().empty();
+}
+
 // What the two arms' users got in one step. Sums add up, so gateways send them and coordinators merge them.
 class ArmSums {
  public:
@@ -27,13 +32,14 @@ class ArmSums {
     kWorth,
     kQuality,
     kServed,
-    kNetWorth,
-    // The part of `kRefusals` that got an error.
-    kErrors,
     // Covariates, which the arm cannot affect: the most worth that a depth of both arms would have had, and
     // the baseline's estimated quality. Each has the weights of the measure that it explains.
     kPossibleWorth,
     kExpectedQuality,
+    // The rest go in a report's `more_sums`.
+    kNetWorth,
+    // The part of `kRefusals` that got an error.
+    kErrors,
     kMeasures
   };
 

@@ -4,6 +4,7 @@ BUILD ?= build
 PREFIX ?= /usr/local
 PYTHON ?= /usr/bin/python3
 FUZZ_SECONDS ?= 20
+UPGRADE_TESTS ?= upgrade
 # A compiler can take 1.5 GB, so memory may allow fewer than there are cores.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { bytes = $$2 * 1024 } \
   END { getline cap < "/sys/fs/cgroup/memory.max"; if (cap + 0 > 0 && cap < bytes) bytes = cap; \
@@ -12,8 +13,9 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { bytes = $$2 * 1024 } \
 compile = cmake --build $(1) --parallel $(JOBS)
 # Some tests run several processes each.
 ctest = ctest --test-dir $(1) --parallel $$(( $(JOBS) / 2 + 1 )) --output-on-failure --timeout 1200
-# These start whole fleets, so each gets eight cores.
-pytest = TARIFF_BIN_DIR=$(abspath $(BUILD))/bin $(PYTHON) -m pytest tests/e2e --numprocesses $$(( $$(nproc) / 8 ))
+# These start whole fleets, so each gets this many cores.
+FLEET_CORES = 8
+pytest = TARIFF_BIN_DIR=$(abspath $(BUILD))/bin $(PYTHON) -m pytest tests/e2e --numprocesses $$(( $$(nproc) / $(FLEET_CORES) ))
 
 .PHONY: programs onnx onnx-runtime tuned everything run test test-faults test-install test-upgrade test-asan test-tsan fuzz lint format bench deb install \
   results packages dev-packages clean help
@@ -54,15 +56,10 @@ test-install: deb ## Install from the package and from a git URL, and run each o
 	@tools/install-kubernetes $(BUILD)/kubernetes
 	$(pytest) -m install
 
-test-upgrade: programs $(BUILD)-0.3.0/bin/tariff $(BUILD)-0.4.0/bin/tariff ## Upgrade serving fleets of 0.3.0 and 0.4.0, built from the git history; wants 4 idle cores
-	$(pytest) -m upgrade
-
-COMMIT_0.3.0 = e2b7e92
-COMMIT_0.4.0 = 48069e48
-$(BUILD)-0.3.0/bin/tariff $(BUILD)-0.4.0/bin/tariff: $(BUILD)-%/bin/tariff: | packages
-	mkdir -p $(BUILD)-$*/source && git archive $(COMMIT_$*) | tar -x -C $(BUILD)-$*/source
-	cmake -S $(BUILD)-$*/source -B $(BUILD)-$* -G Ninja -DTARIFF_TESTS=OFF
-	$(call compile,$(BUILD)-$*) --target tariff
+test-upgrade: programs ## Upgrade serving fleets of 0.3.0 and 0.4.0, built from the git history; wants 4 idle cores
+	BUILD=$(BUILD) JOBS=$(JOBS) tools/build-releases
+	$(pytest) -m '$(UPGRADE_TESTS)'
+test-upgrade: FLEET_CORES = 4
 
 test-asan test-tsan: test-%: $(BUILD)-%/build.ninja ## Run the C++ tests under the address and undefined, or the thread, sanitizer
 	$(call compile,$(BUILD)-$*)
@@ -99,7 +96,7 @@ dev-packages:
 	@tools/install-packages packages.txt .ci/packages.txt
 
 clean: ## Remove all that was built
-	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan $(BUILD)-fuzz $(BUILD)-tuned
+	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan $(BUILD)-fuzz $(BUILD)-tuned $(BUILD)-0.*
 
 help:
 	@sed -n 's/^\([a-z -]*\):.*## /\1\t/p' Makefile | expand --tabs=22

@@ -1,24 +1,19 @@
 """A released fleet is upgraded under load and a cap. Its callers keep their old client library."""
 
-import os
 import signal
 import struct
 import time
 from collections import Counter
 from contextlib import closing
-from pathlib import Path
 
 import pytest
 
-from harness import BIN, SMALL_FLEET, TARIFF, Fleet, wait_for
+from harness import SMALL_FLEET, TARIFF, Fleet, wait_for
 from operating import ask, await_answers, await_status, failures, like
+from upgrading import RELEASES, stop, upgrade, upgrade_control
 
 pytestmark = pytest.mark.upgrade
 
-RELEASES = {
-    "0.3.0": Path(os.environ.get("TARIFF_RELEASED_BIN_DIR", f"{BIN.parent}-0.3.0/bin")) / "tariff",
-    "0.4.0": Path(os.environ.get("TARIFF_PREVIOUS_BIN_DIR", f"{BIN.parent}-0.4.0/bin")) / "tariff",
-}
 # Half of the lanes. Any one region could spend more than its part.
 CAP_LANES = 6
 DEADLINE_US = 180_000
@@ -68,31 +63,6 @@ def fleet(request, tmp_path):
     assert 0.9 * CAP_LANES < peak <= 1.05 * CAP_LANES
 
 
-def stop(nodes):
-    for node in nodes:
-        if node.pid:
-            node.stop(signal.SIGTERM)
-        node.pid = 0
-
-
-def upgrade(fleet, nodes, wait=True, drained=None):
-    """Stops all of them in this order, and then starts them in the reverse."""
-    stop(nodes)
-    for node in reversed(nodes):
-        node.command[0] = BIN / Path(node.command[0]).name
-        node.log += ".new"
-        fleet.start(node, wait=False)
-    for node in [node for node in nodes if wait and node is not drained]:
-        wait_for(lambda: "ready" in Path(node.log).read_text().splitlines(), f"{node.name} to be ready")
-
-
-def upgrade_control(fleet):
-    for member in fleet.find("store"):
-        upgrade(fleet, [member])
-    upgrade(fleet, fleet.find("coordinator"))
-    fleet.program = TARIFF
-
-
 def serving_nodes(fleet, region):
     return [node for kind in ("gateway", "matcher", "host") for node in fleet.find(kind, region)]
 
@@ -102,6 +72,7 @@ def reserved(fleet):
     return {name.removesuffix("-0/allowance") for name in names if name.endswith("/allowance")}
 
 
+@pytest.mark.quiet
 def test_the_changelogs_steps_lose_no_request(fleet):
     with fleet.load() as rows:
         await_full_spend(fleet)

@@ -1,0 +1,37 @@
+"""Replaces a released fleet's nodes with today's."""
+
+import os
+import signal
+from pathlib import Path
+
+from harness import BIN, TARIFF, wait_for
+
+RELEASES = {
+    "0.3.0": Path(os.environ.get("TARIFF_RELEASED_BIN_DIR", f"{BIN.parent}-0.3.0/bin")) / "tariff",
+    "0.4.0": Path(os.environ.get("TARIFF_PREVIOUS_BIN_DIR", f"{BIN.parent}-0.4.0/bin")) / "tariff",
+}
+
+
+def stop(nodes):
+    for node in nodes:
+        if node.pid:
+            node.stop(signal.SIGTERM)
+        node.pid = 0
+
+
+def upgrade(fleet, nodes, wait=True, drained=None):
+    """Stops all of them in this order, and then starts them in the reverse."""
+    stop(nodes)
+    for node in reversed(nodes):
+        node.command[0] = BIN / Path(node.command[0]).name
+        node.log += ".new"
+        fleet.start(node, wait=False)
+    for node in [node for node in nodes if wait and node is not drained]:
+        wait_for(lambda: "ready" in Path(node.log).read_text().splitlines(), f"{node.name} to be ready")
+
+
+def upgrade_control(fleet):
+    for member in fleet.find("store"):
+        upgrade(fleet, [member])
+    upgrade(fleet, fleet.find("coordinator"))
+    fleet.program = TARIFF

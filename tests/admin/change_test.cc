@@ -122,7 +122,8 @@ TEST_F(ChangeTest, ARetryDoesNotUndoALaterChange) {
   }
   EXPECT_EQ(Submit(first).status().code(), StatusCode::kUnknown);
   EXPECT_EQ(policy().fleet_budget(), 0.6);
-  EXPECT_EQ(Submit("id: 8 sent_after: 2 budget { share: 0.5 }").status().code(), StatusCode::kAborted);
+  EXPECT_EQ(Submit("id: 8 sent_after: 2 budget { share: 0.5 }").status().code(),
+            StatusCode::kFailedPrecondition);
 }
 
 TEST_F(ChangeTest, ApplyKeepsOverridesThatTheFileLacks) {

@@ -1,5 +1,5 @@
 // Commands as operators give them: late, doubled, at once, and beside the planner's own changes.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <functional>
 #include <map>
@@ -18,6 +18,7 @@
 #include "tariff/policy/cells.h"
 #include "tariff/policy/history_length.h"
 #include "tariff/policy/products.h"
+#include "tariff/policy/stored_form.h"
 #include "tariff/policy/validate.h"
 
 namespace tariff {
@@ -31,7 +32,9 @@ using Rollout = wire::Rollout;
 
 class Commands : public testing::Test, protected PaperStore {
  protected:
-  const wire::Policy& policy() const { return state.policy(); }
+  const wire::Policy& policy() const {
+    return stated_.try_emplace(state.policy().SerializeAsString(), AsStated(state.policy())).first->second;
+  }
 
   // As a command makes it, after its read.
   Request Drafted(Request request) {
@@ -89,6 +92,7 @@ class Commands : public testing::Test, protected PaperStore {
 
  private:
   uint64_t last_id_ = 0;
+  mutable std::map<std::string, wire::Policy> stated_;
 };
 
 TEST_F(Commands, ALateRaiseDoesNotLiftALaterCut) {
@@ -390,25 +394,56 @@ TEST_F(Commands, AKindThatAnEarlierReleaseCopiedHidesNoChange) {
             StatusCode::kFailedPrecondition);
 }
 
-using KnownBugOfCommands = Commands;
-
-// Those routers take a policy only if all its drains are known places.
-TEST_F(KnownBugOfCommands, AKeptDrainStopsAnEarlierReleasesRouters) {
+// Routers of 0.4.0 take a policy only if all of `drained` are known places.
+TEST_F(Commands, AKeptDrainIsStoredWhereAnEarlierReleasePassesOverIt) {
   Must("drain { names: 'east/old/9' }");
   wire::Policy file = SamplePolicy();
   file.mutable_cells(2)->mutable_pools(0)->set_count(9);
   Must(Apply(file));
-  const std::vector<std::string> drained(policy().drained().begin(), policy().drained().end());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(KnownPlaces(policy(), drained), drained), "drained");
+  const auto is_drained = [&] { return DrainedNames(state.policy()).contains("east/old/9"); };
+  EXPECT_THAT(state.policy().drained(), IsEmpty());
+  EXPECT_TRUE(is_drained());
+  Must("undrain { names: 'east/old/9' }");
+  EXPECT_FALSE(is_drained());
+  ASSERT_EQ(Undo(), absl::OkStatus());
+  EXPECT_TRUE(is_drained());
+  Must(Apply(SamplePolicy()));
+  EXPECT_THAT(state.policy().drained(), testing::ElementsAre("east/old/9"));
+}
+
+// Matchers of 0.4.0 would lease nothing under its share, while hosts waited for them to.
+TEST_F(Commands, APowerCapAboveTheHostBudgetIsStoredInLanesAndStillFollowsItsShare) {
+  Must("set_cap { name: 'heat' share: 0.95 }");
+  ASSERT_LE(policy().host_budget(), 0.95);
+  EXPECT_DOUBLE_EQ(state.policy().power_caps(0).lanes(), 0.95 * 20);
+  wire::Policy file = policy();
+  EXPECT_EQ(file.power_caps(0).share(), 0.95);
+  EXPECT_THAT(Diff(state.policy(), file), IsEmpty());
+  file.mutable_cells(2)->mutable_pools(0)->set_count(9);
+  Must(Apply(file));
+  EXPECT_DOUBLE_EQ(state.policy().power_caps(0).lanes(), 0.95 * 19);
 }
 
 // It does not read again after a conflict.
-TEST_F(KnownBugOfCommands, AnEarlierReleasesCommandFailsBesideAnother) {
-  Request earlier = ParseRequest("set_cap { name: 'a' lanes: 3 }");
-  earlier.set_sent_after(state.version());
-  Must("set_cap { name: 'b' lanes: 3 }");
-  const bool stored = Submit(earlier).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stored), "stored");
+TEST_F(Commands, AnEarlierReleasesCommandFailsOnlyBesideAnEditOfTheSameThing) {
+  uint64_t id = 1000;
+  const auto outcome = [&](const char* own, const char* other) {
+    Request earlier = ParseRequest(own);
+    earlier.set_id(++id);
+    earlier.set_sent_after(state.version());
+    Must(other);
+    Must("floor { price: 1 }");
+    return Submit(earlier).status().code();
+  };
+  EXPECT_EQ(outcome("set_cap { name: 'a' lanes: 3 }", "set_cap { name: 'b' lanes: 3 }"), StatusCode::kOk);
+  EXPECT_EQ(outcome("drain { names: 'east/old/1' }", "budget { lanes: 9 }"), StatusCode::kOk);
+  EXPECT_EQ(outcome("undrain { names: 'east/old/1' }", "drain { names: 'east/old/2' }"), StatusCode::kOk);
+  for (const auto& [own, other] :
+       {std::pair("set_cap { name: 'a' lanes: 4 }", "remove_cap: 'a'"),
+        {"budget { lanes: 12 }", "budget { lanes: 2 }"},
+        {"undrain { names: 'west-0' }", "drain { names: ['west-0', 'east/old/3'] }"},
+        {"drain { names: 'east/old/4' }", "drain { names: 'east/old/5' }"}})
+    EXPECT_EQ(outcome(own, other), StatusCode::kFailedPrecondition) << own;
 }
 
 class RandomCommands : public Commands, public testing::WithParamInterface<int> {

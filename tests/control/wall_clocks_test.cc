@@ -1,5 +1,4 @@
 // Timed caps, where a machine's time of day is wrong.
-#include <gtest/gtest-spi.h>
 
 #include <functional>
 #include <map>
@@ -7,6 +6,7 @@
 #include <random>
 
 #include "control/small_fleet.h"
+#include "tariff/admin/receipts.h"
 
 namespace tariff {
 namespace {
@@ -96,6 +96,26 @@ TEST_F(WallClocks, AQueueOfChangesDoesNotHoldACapBack) {
   EXPECT_EQ(store().newest()->policy().power_caps(0).start(), 0);
 }
 
+TEST_F(WallClocks, OnlyAPromptRequestPassesAChangeThatDoesNotConcernIt) {
+  const auto removes_cap = [&](Duration delay, uint64_t id) {
+    EXPECT_TRUE(SetCap(kNoon, 0, 0).has_changed());
+    wire::AdminRequest removal;
+    removal.mutable_read();
+    const wire::AdminResponse read = Ask(removal);
+    removal.mutable_change()->set_id(id);
+    removal.mutable_change()->set_remove_cap("heat");
+    *removal.mutable_change()->mutable_time() = read.time();
+    BaseOn(read.state(), *removal.mutable_change());
+    RunFor(delay);
+    wire::AdminRequest unpin;
+    unpin.mutable_change()->mutable_pin();
+    EXPECT_TRUE(Ask(unpin).has_changed());
+    return Ask(removal).has_changed();
+  };
+  EXPECT_TRUE(removes_cap(100ms, 1));
+  EXPECT_FALSE(removes_cap(kPromptRequest, 2));
+}
+
 // The parameter is the fleet's budget, which is divided or not.
 class OverdueCap : public WallClocks, public testing::WithParamInterface<double> {
  protected:
@@ -123,15 +143,36 @@ TEST_P(OverdueCap, BindsFromItsStartToItsEndThoughTheStoreIsDown) {
   EXPECT_GT(LanesSpentIn(3s), 3.6);
 }
 
-using KnownBugOfOverdueCaps = OverdueCap;
-
-TEST_F(KnownBugOfOverdueCaps, RoutersThatHearNoCoordinatorMissTheStart) {
-  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 7, 0).has_changed());
+TEST_P(OverdueCap, BindsFromItsStartToItsEndWhereRoutersHearNoCoordinator) {
+  SetBudget(GetParam());
+  const int64_t start = TrueTime() + 7;
+  ASSERT_TRUE(SetCap(kNoon, start, start + 5).has_changed());
   RunFor(2s);
   CutRoutersFromCoordinators();
   RunFor(6s);
-  const double lanes = LanesSpentIn(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lanes, 1.05 * 3), "lanes");
+  EXPECT_THAT(LanesSpentIn(2s), testing::AllOf(testing::Gt(2), testing::Le(1.05 * 3)));
+  RunFor(4s);
+  // Under a divided budget they have only their floors by now.
+  EXPECT_GT(LanesSpentIn(3s), GetParam() == 1 ? 3.6 : 2);
+}
+
+TEST_F(OverdueCap, CountsHostsThatPauseOrStartWhileTheStoreIsDown) {
+  const std::vector<NodeId> hosts = All(Kind::kHost);
+  for (const NodeId host : {hosts[0], hosts[1]}) engine().Kill(host);
+  RunFor(6s);
+  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 5, 0).has_changed());
+  for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
+  RunFor(6s);
+  const auto expect_kept = [&] {
+    for (int second = 0; second < 4; ++second) EXPECT_LE(LanesSpentIn(1s), 1.05 * 3) << second;
+  };
+  for (const NodeId host : {hosts[0], hosts[1]}) engine().Start(host);
+  expect_kept();
+  for (const NodeId host : {hosts[2], hosts[4]}) engine().Pause(host);
+  RunFor(4s);
+  for (const NodeId host : {hosts[2], hosts[4]}) engine().Resume(host);
+  expect_kept();
+  EXPECT_GT(LanesSpentIn(1s), 2.5);
 }
 
 class OneWrongClock : public WallClocks, public testing::WithParamInterface<int> {};

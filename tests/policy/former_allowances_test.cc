@@ -80,6 +80,17 @@ TEST(FormerAllowances, LeaveTheirCellsInTheCensusForALaterCap) {
   EXPECT_THAT(CountedNames(state.census(0)), testing::Contains("west-0/matcher/1"));
 }
 
+TEST(FormerDrains, LastAsLongAsTheDrainOfTheFormerName) {
+  wire::State old = OldState();
+  old.mutable_policy()->add_drained("east/old/1");
+  old.mutable_plan()->MergeFromString(
+      Bytes<wire::FormerPlan>("drained_hosts { name: 'east/old/1' origin: 7 }"));
+  const wire::State state = WithPolicy(Snapshot::Make(old).value()->state(), old.policy());
+  ASSERT_EQ(state.drained_hosts_size(), 1);
+  EXPECT_EQ(state.drained_hosts(0).origin(), 7U);
+  EXPECT_EQ(WithPolicy(state, SamplePolicy()).drained_hosts_size(), 0);
+}
+
 TEST(FormerAllowances, OfAPackedStateCountTheGreaterOfAGrantAndItsHold) {
   wire::State state = OldState();
   UnpackFormerAllowances(Bytes<wire::FormerRemainder>(std::string(R"(

@@ -19,6 +19,7 @@
 #include "tariff/policy/named.h"
 #include "tariff/policy/products.h"
 #include "tariff/policy/settings.h"
+#include "tariff/policy/stored_form.h"
 #include "tariff/policy/validate.h"
 
 namespace tariff {
@@ -72,7 +73,7 @@ void Elapse(const Request& request, Policy& policy) {
 }
 
 absl::Status Apply(const Request& request, const Policy& old, Policy& policy, Names& kept) {
-  policy = request.apply().policy();
+  policy = AsStated(request.apply().policy());
   if (absl::Status valid = ValidatePolicy(policy, Extent::kPart); !valid.ok()) return valid;
   AdvancePowerCaps(request.time(), policy);
   if (!request.apply().exact()) {
@@ -178,7 +179,8 @@ absl::Status CheckRequest(const wire::State& current, const Request& request) {
 absl::Status CheckBudgets(const Request& request, const wire::State& current) {
   if (!request.has_apply() || request.apply().exact() || request.has_if_version()) return absl::OkStatus();
   std::optional<std::string> raise = FindRaise(current.policy(), request.apply().policy());
-  if (const auto cap = ChangedPowerCap(request.time(), current.policy(), request.apply().policy()))
+  if (const auto cap =
+          ChangedPowerCap(request.time(), AsStated(current.policy()), AsStated(request.apply().policy())))
     raise = "change the cap " + *cap;
   for (const Policy::PowerCap& cap : current.policy().power_caps()) {
     if (!HasPlace(request.apply().policy(), cap)) raise = "remove the cap " + cap.name() + " with its region";
@@ -236,6 +238,7 @@ void Enter(const Request& request, const std::string& author, uint64_t version, 
 
 absl::StatusOr<wire::ChangeResult> Edit(const Request& request, Policy& policy) {
   wire::ChangeResult result;
+  policy = AsStated(std::move(policy));
   Policy next = policy;
   absl::Status status = EditWithRollouts(request, policy, next, *result.mutable_kept());
   if (status.ok()) status = ValidatePolicy(next);
@@ -308,6 +311,7 @@ bool SetsModel(const wire::ChangeRequest& request, const wire::ChangeResult& res
 }
 
 void ClearOverrides(const Policy& today, Policy& policy) {
+  policy = AsStated(std::move(policy));
   const std::vector<std::string> placed =
       PossiblePlaces(today, {policy.drained().begin(), policy.drained().end()});
   const std::set<std::string> drains(placed.begin(), placed.end());

@@ -21,7 +21,9 @@ constexpr size_t kSummaryLength = 300;
 std::vector<Setting> Lines(const wire::Policy& policy) {
   std::vector<Setting> lines = ListSettings(policy);
   std::erase_if(lines, [](const Setting& line) { return line.Path() == "drained"; });
-  for (const std::string& name : policy.drained()) lines.push_back({"drained", FormatKey(name), "true"});
+  for (const auto* names : {&policy.drained(), &policy.unlisted_drains()}) {
+    for (const std::string& name : *names) lines.push_back({"drained", FormatKey(name), "true"});
+  }
   return lines;
 }
 

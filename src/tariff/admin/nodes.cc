@@ -102,6 +102,7 @@ absl::Status CheckMatchers(const wire::Policy& policy, const FleetView& view,
     const auto has_label = [&](const auto& heard) { return heard.report->cell() == name; };
     if (absl::StrContains(name, '/') || Named(policy.regions(), name) != nullptr ||
         Named(policy.cells(), name) != nullptr || std::ranges::count(policy.drained(), name) > 0 ||
+        std::ranges::count(policy.unlisted_drains(), name) > 0 ||
         std::ranges::any_of(view.matchers, has_label))
       continue;
     return absl::InvalidArgumentError(

@@ -15,17 +15,6 @@ namespace {
 
 using Policy = wire::Policy;
 
-// A second to reach every host, one for the meters' window, and one to spare.
-constexpr int64_t kLeadSeconds = 3;
-
-bool Begins(const wire::FleetTime& time, const Policy::PowerCap& cap) {
-  return cap.start() != 0 && cap.start() <= time.reached_ms() / 1000 + kLeadSeconds;
-}
-
-bool Ends(const wire::FleetTime& time, const Policy::PowerCap& cap) {
-  return cap.end() > 0 && cap.end() <= time.passed_ms() / 1000;
-}
-
 // The cap of a `set_cap`, as it is to be stored.
 absl::StatusOr<Policy::PowerCap> Timed(const wire::ChangeRequest& request) {
   Policy::PowerCap cap = request.set_cap();
@@ -89,15 +78,6 @@ void KeepPowerCaps(const Policy& old, Policy& policy, google::protobuf::Repeated
     if (cap.share() >= 1 || lanes == 0 || LanesOf(policy, cap) <= lanes) continue;
     cap.set_lanes(lanes);
     kept.Add(absl::StrCat("the cap ", cap.name(), " at ", lanes, " lanes; `tariff cap set` changes it"));
-  }
-}
-
-void AdvancePowerCaps(const wire::FleetTime& time, Policy& policy) {
-  auto& caps = *policy.mutable_power_caps();
-  caps.erase(std::remove_if(caps.begin(), caps.end(), [&](const auto& cap) { return Ends(time, cap); }),
-             caps.end());
-  for (Policy::PowerCap& cap : caps) {
-    if (Begins(time, cap)) cap.clear_start();
   }
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "absl/status/status.h"
+#include "tariff/policy/cap_times.h"
 #include "tariff/wire/admin.pb.h"
 
 // Named budgets that may have a start and an end.
@@ -17,10 +18,7 @@ bool HasPlace(const wire::Policy& policy, const wire::Policy::PowerCap& cap);
 // to more lanes than it did is held to those.
 void KeepPowerCaps(const wire::Policy& old, wire::Policy& policy,
                    google::protobuf::RepeatedPtrField<std::string>& kept);
-// Begins those whose start has come and removes those whose end has, so that an old copy of a policy neither
-// lifts a cap for a moment nor brings one back.
-void AdvancePowerCaps(const wire::FleetTime& time, wire::Policy& policy);
-// Those that this would begin and end.
+// Those that AdvancePowerCaps would begin and end.
 wire::ChangeRequest::Elapse DuePowerCaps(const wire::FleetTime& time, const wire::Policy& policy);
 // The name of one that both have, but differently.
 std::optional<std::string> ChangedPowerCap(const wire::FleetTime& time, wire::Policy old,

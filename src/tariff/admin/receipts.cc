@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/product_change.h"
 #include "tariff/economy/arms.h"
 #include "tariff/policy/lineage.h"
 #include "tariff/policy/products.h"
+#include "tariff/policy/settings.h"
 
 namespace tariff {
 namespace {
@@ -33,21 +35,36 @@ std::optional<std::string> OnlyProduct(const wire::ChangeRequest& request, const
   return ProductName(request.product());
 }
 
-bool EndsInProductEdits(const wire::Change& change) {
+constexpr std::string_view kDrain = "drain/";
+
+// The one thing that the request edits, if there is just one. Only a product's name has no slash.
+std::optional<std::string> SubjectOf(const wire::ChangeRequest& request, const wire::Policy& policy) {
+  if (request.has_budget()) return "budget/" + request.budget().region();
+  if (request.has_set_cap()) return "cap/" + request.set_cap().name();
+  if (request.has_remove_cap()) return "cap/" + request.remove_cap();
+  if (request.has_floor()) return "floor/" + FloorKey(request.floor());
+  if (request.has_elapse()) return "time/";
+  const auto& places = (request.has_drain() ? request.drain() : request.undrain()).names();
+  return places.size() == 1 ? std::string(kDrain) + places[0] : OnlyProduct(request, policy);
+}
+
+bool EndsInListedEdits(const wire::Change& change) {
   return !change.product_edits().empty() && change.product_edits().rbegin()->version() == LastVersion(change);
 }
 
-// Whether all that has come since its read is edits of products that it neither alters nor is checked
-// against.
+// Whether all that has come since its read is edits of things that it neither alters nor is checked against.
 bool IsUnaffected(const wire::State& current, const wire::ChangeRequest& request) {
   const wire::Change& last = current.change();
-  if (!EndsInProductEdits(last) || last.product_edits_after() > request.sent_after()) return false;
+  if (!EndsInListedEdits(last) || last.product_edits_after() > request.sent_after()) return false;
   if (request.has_seen() && !AccountsFor(current, request.seen())) return false;
-  if (request.has_budget() || request.has_set_cap() || request.has_remove_cap() || request.has_floor())
-    return true;
-  const std::optional<std::string> product = OnlyProduct(request, current.policy());
-  return product && std::ranges::none_of(last.product_edits(), [&](const ProductEdit& edit) {
-           return edit.product() == *product && edit.version() > request.sent_after();
+  const std::optional<std::string> subject = SubjectOf(request, current.policy());
+  return subject && std::ranges::none_of(last.product_edits(), [&](const ProductEdit& edit) {
+           if (edit.version() <= request.sent_after()) return false;
+           if (edit.product() == *subject) return true;
+           // A command of 0.4.0 cannot read again, so it goes without a new forecast. But two drains could
+           // leave no host.
+           if (!request.has_seen()) return request.has_drain() && edit.product().starts_with(kDrain);
+           return subject->starts_with(kDrain) || absl::StrContains(edit.product(), '/');
          });
 }
 
@@ -58,14 +75,14 @@ void BaseOn(const wire::State& read, wire::ChangeRequest& request) {
   *request.mutable_seen() = TipOf(read);
 }
 
-absl::Status CheckBase(const wire::State& current, const wire::ChangeRequest& request) {
+absl::Status CheckBase(const wire::State& current, const wire::ChangeRequest& request, bool prompt) {
   const uint64_t read = request.sent_after();
   if (read == 0) return absl::OkStatus();
   const wire::Change& last = current.change();
   const wire::LineageTip tip = TipOf(current);
   const bool same_history = !request.has_seen() || HistoryName(request.seen()) == HistoryName(tip);
   if (read <= current.version() &&
-      (LastVersion(last) <= read ? same_history : IsUnaffected(current, request)))
+      (LastVersion(last) <= read ? same_history : prompt && IsUnaffected(current, request)))
     return absl::OkStatus();
   // A command that names no history does not say whether it has sent other copies.
   const bool has_copies = request.in_doubt() || !request.has_seen();
@@ -75,8 +92,10 @@ absl::Status CheckBase(const wire::State& current, const wire::ChangeRequest& re
         restored ? "a restore" : "too many changes",
         " came between the attempts, so this change may or may not be stored; see `tariff policy history`"));
   }
-  return absl::AbortedError(
-      absl::StrCat("another change came after version ", read, ", which this command had read"));
+  const std::string conflict =
+      absl::StrCat("another change came after version ", read, ", which this command had read");
+  return request.has_seen() ? absl::AbortedError(conflict)
+                            : absl::FailedPreconditionError(conflict + ". Nothing was changed; run it again");
 }
 
 std::optional<uint64_t> FindReceipt(const wire::State& state, const wire::ChangeRequest& request) {
@@ -98,9 +117,9 @@ void AddReceipt(uint64_t id, uint64_t version, wire::Change& change) {
 }
 
 void NoteProductEdit(const wire::State& current, const wire::ChangeRequest& request, wire::Change& next) {
-  const std::optional<std::string> product = OnlyProduct(request, current.policy());
+  const std::optional<std::string> product = SubjectOf(request, current.policy());
   auto& edits = *next.mutable_product_edits();
-  if (!product || !EndsInProductEdits(current.change()) || edits.size() >= kRememberedChanges) {
+  if (!product || !EndsInListedEdits(current.change()) || edits.size() >= kRememberedChanges) {
     edits.Clear();
     next.set_product_edits_after(product ? LastVersion(current.change()) : 0);
   }

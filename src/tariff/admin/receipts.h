@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "absl/status/status.h"
+#include "tariff/economy/units.h"
 #include "tariff/wire/admin.pb.h"
 
 // A change is stored at most once, and only on what its command has read. Any copy of a request may arrive at
@@ -13,13 +14,18 @@ namespace tariff {
 // How many of the latest changes a version remembers the ids of.
 inline constexpr int kRememberedChanges = 64;
 
+// For so long after its read, a request may pass changes that do not concern it. A command does not give up
+// on an unanswered one sooner, so the next change after that ends every copy.
+inline constexpr Duration kPromptRequest = std::chrono::seconds(2);
+
 // Lets the request be stored only on `read`, or on a plan that follows it.
 void BaseOn(const wire::State& read, wire::ChangeRequest& request);
 // For a request that has no receipt. Aborted means that no copy of it is stored, or ever will be, and that
 // its command may read again. Unknown means that one may have been stored, and its receipt lost.
-absl::Status CheckBase(const wire::State& current, const wire::ChangeRequest& request);
-// Teams' edits of their own products hold up neither each other nor a cut. This enters the request in `next`,
-// the change of the version after `current`, so that `CheckBase` can tell.
+absl::Status CheckBase(const wire::State& current, const wire::ChangeRequest& request, bool prompt = true);
+// Teams' edits of their own products hold up neither each other nor a cut, and a command of 0.4.0 fails only
+// beside an edit of the same thing. This enters the request in `next`, the change of the version after
+// `current`, so that `CheckBase` can tell.
 void NoteProductEdit(const wire::State& current, const wire::ChangeRequest& request, wire::Change& next);
 
 // The version that first held the request's change.

@@ -15,6 +15,7 @@
 #include "tariff/economy/arms.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/products.h"
+#include "tariff/policy/stored_form.h"
 
 namespace tariff {
 namespace {
@@ -113,8 +114,8 @@ absl::StatusOr<Step> LastStepOf(const std::string& product, const HistoryReader&
 // The policy before the step, but with today's rollouts, and today's caps and drains where the step left
 // those alone. Nothing else can have changed since the last step that counts.
 Policy Without(const Step& step, const Policy& current) {
-  const Policy& before = step.before.policy();
-  const Policy& after = step.after.policy();
+  const Policy before = AsStated(step.before.policy());
+  const Policy after = AsStated(step.after.policy());
   Policy policy = before;
   const auto touched = [&](const Policy::PowerCap& cap) {
     const Policy::PowerCap* was = Named(before.power_caps(), cap.name());
@@ -206,7 +207,7 @@ absl::StatusOr<Request> MakeUndo(const HistoryReader& read, const wire::State& c
   Entry target = step->before;
   if (const std::optional<Policy::Product> staged = StagedBy(*step, current.policy()))
     return AsRollback(MakeMove(*staged, wire::Rollout::ABORTED), target);
-  Policy today = current.policy();
+  Policy today = AsStated(current.policy());
   Policy& policy = *target.mutable_policy() = Without(*step, today);
   AdvancePowerCaps(time, today);
   AdvancePowerCaps(time, policy);

@@ -7,6 +7,7 @@
 #include "tariff/admin/product_status.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
+#include "tariff/policy/stored_form.h"
 
 namespace tariff {
 namespace {
@@ -119,7 +120,7 @@ struct Drains {
 
 // By whatever name.
 Drains DrainsIn(const Snapshot& snapshot, int region, const RegionSurvey& seen) {
-  if (snapshot.policy().drained().empty()) return {.all = false};
+  if (!HasDrains(snapshot.policy())) return {.all = false};
   const bool each = seen.drained_lanes > 0 && seen.drained_lanes >= LanesOf(snapshot.policy(), seen);
   return {seen.drained_lanes, each || snapshot.IsDrained(snapshot.policy().regions(region).name())};
 }
@@ -251,6 +252,7 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   }
   status.set_in_force(std::ranges::all_of(status.regions(), &Status::Region::in_force));
   *status.mutable_drained() = policy.drained();
+  status.mutable_drained()->MergeFrom(policy.unlisted_drains());
   *status.mutable_price_floors() = policy.price_floors();
   AddProducts(snapshot, view, status);
   NameSlowHosts(view, status);

@@ -6,6 +6,8 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
+#include "tariff/policy/named.h"
+#include "tariff/policy/stored_form.h"
 #include "tariff/policy/validate.h"
 
 namespace tariff {
@@ -14,7 +16,7 @@ std::vector<std::string> EndedDrains::Find(Time now, const Snapshot& snapshot, c
   std::map<std::string, Time> before = std::exchange(absent_since_, {});
   if (now - std::exchange(called_at_, now) > kReportLife) before.clear();
   std::vector<std::string> ended;
-  if (snapshot.policy().drained().empty()) return ended;
+  if (!HasDrains(snapshot.policy())) return ended;
   const wire::Policy& policy = snapshot.policy();
   std::set<std::string> heard;
   std::set<std::string> labels;
@@ -34,8 +36,11 @@ std::vector<std::string> EndedDrains::Find(Time now, const Snapshot& snapshot, c
     const bool is_place = std::ranges::all_of(parts[2], absl::ascii_isdigit) && places_.contains(name);
     return !is_place && heard.contains(parts[0]) && !reports.MayRun(name);
   };
-  for (const std::string& name : policy.drained()) {
-    if (!has_gone(name)) continue;
+  auto names = policy.drained();
+  names.MergeFrom(policy.unlisted_drains());
+  for (const std::string& name : names) {
+    // Such a host runs under another name.
+    if (Named(snapshot.state().drained_hosts(), name) != nullptr || !has_gone(name)) continue;
     const Time since = absent_since_[name] = before.try_emplace(name, now).first->second;
     if (now - since >= kAbsence) ended.push_back(name);
   }

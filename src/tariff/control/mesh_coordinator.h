@@ -22,6 +22,8 @@
 #include "tariff/control/stage_watch.h"
 #include "tariff/control/store_link.h"
 #include "tariff/mesh/mesh_role.h"
+#include "tariff/policy/cap_times.h"
+#include "tariff/policy/stored_form.h"
 
 namespace tariff {
 
@@ -115,6 +117,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     beat.set_reaches_control(peer.Is(wire::Hello::COORDINATOR) ? store_.Reachable(now) : AnswersReads(now));
     beat.set_apart(!quorum_.HearsMajority(now));
     if (ceilings_.contains(peer.hello.region())) beat.set_ceiling(ceilings_[peer.hello.region()]);
+    if (snapshot() && HasWaitingCap(snapshot()->policy())) beat.set_fleet_ms(TimeOfDay(now).reached_ms());
     beat.set_vouches(quorum_.caught_up() && !IsOutsideHistory());
     if (!peer.Is(wire::Hello::COORDINATOR)) return;
     *beat.mutable_tip() = tip();
@@ -196,8 +199,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   bool ChangeUnderWay(Time now) const { return desk_.changing() || colleagues_.AreChanging(now); }
   // What a drain leaves of a divided budget is idle until the next plan.
   bool ChangeMayIdleLanes(Time now) const {
-    return now - changed_at_ < kTick && !snapshot()->policy().drained().empty() &&
-           snapshot()->DividesBudgets();
+    return now - changed_at_ < kTick && HasDrains(snapshot()->policy()) && snapshot()->DividesBudgets();
   }
 
   CoordinatorConfig config_;

@@ -34,6 +34,24 @@ wire::Model ParseModel(const std::string& bytes) {
   return model.ParseFromString(bytes) ? model : wire::Model();
 }
 
+// A matcher of 0.4.0 would put such a host or cell back to work. The command tries again, since one that has
+// just been stopped is reported for a moment longer.
+absl::Status CheckDrainsAreHeeded(Time now, const ReportBook& reports, const wire::Policy& before,
+                                  const wire::Policy& after) {
+  for (const wire::CellReport* report : reports.Matchers(now)) {
+    if (report->heeds_unlisted_drains()) continue;
+    for (const std::string& name : after.unlisted_drains()) {
+      const bool runs =
+          name == report->cell() || (name.starts_with(report->region() + "/") && reports.MayRun(name));
+      if (!runs || std::ranges::count(before.unlisted_drains(), name) > 0) continue;
+      return absl::ResourceExhaustedError(absl::StrCat(
+          "the matcher ", report->matcher(), " is of an earlier release, and keeps ", name,
+          " drained only while a cell lists it; upgrade the matchers, or stop ", name, " first"));
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<SnapshotPtr> OperatorDesk::Stored(const absl::StatusOr<SnapshotPtr>& read) const {
@@ -60,7 +78,13 @@ void OperatorDesk::OnRequest(Time now, LinkId caller, const Credential& author,
     if (time.passed_ms() != 0) timed.set_unix_ms(time.passed_ms());
     // A cap's start, or the rollback of a harmful change, waits only for the write under way.
     const auto place = by_planner && !changes_.empty() ? changes_.begin() + 1 : changes_.end();
-    changes_.insert(place, {caller, tag, author, std::move(timed), now + kPatience});
+    // A command of 0.4.0 states only its own clock.
+    const int64_t read_ms =
+        timed.has_seen() ? request.change().time().reached_ms() : request.change().unix_ms();
+    const double age_ms = std::abs(static_cast<double>(time.reached_ms()) - static_cast<double>(read_ms));
+    const Time prompt_until =
+        now + kPromptRequest - FromMillis(std::min<double>(age_ms, Millis(kPromptRequest)));
+    changes_.insert(place, {caller, tag, author, std::move(timed), now + kPatience, prompt_until});
     if (changes_.size() == 1) Begin(now);
     return;
   }
@@ -176,6 +200,10 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
     if (absl::Status may = MayChange(change.author, change.request, current->policy()); !may.ok())
       proposal = may;
   }
+  if (proposal.ok() && proposal->policy && now >= change.prompt_until) {
+    if (absl::Status based = CheckBase(current->state(), change.request, /*prompt=*/false); !based.ok())
+      proposal = based;
+  }
   // A later change that is already known needs no read, which would hold up every change behind this one.
   const bool overtaken = absl::IsAborted(proposal.status()) && !change.request.in_doubt() &&
                          Number(current->version()) > change.request.sent_after();
@@ -207,6 +235,9 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
   }
 
   wire::State next = WithPolicy(current->state(), *policy);
+  if (absl::Status heeded = CheckDrainsAreHeeded(now, reports_, current->policy(), next.policy());
+      !heeded.ok())
+    return Finish(now, heeded);
   OpenFloors(now, reports_, next);
   for (const std::string& name : change.request.retire().names()) Retire(name, next);
   for (const std::string& name : policy->retired()) {

@@ -47,6 +47,8 @@ class OperatorDesk {
     Credential author;
     wire::ChangeRequest request;
     Time give_up_at;
+    // See kPromptRequest.
+    Time prompt_until;
     // The version that its write under way is to replace.
     std::optional<Version> replacing{};
     // By product, a model that the store was seen to hold.

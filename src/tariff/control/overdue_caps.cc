@@ -1,36 +1,30 @@
 #include "tariff/control/overdue_caps.h"
 
 #include <algorithm>
-#include <cmath>
 #include <optional>
 #include <vector>
 
-#include "tariff/admin/power_caps.h"
-#include "tariff/policy/budgets.h"
+#include "tariff/policy/cap_times.h"
 #include "tariff/policy/named.h"
 
 namespace tariff {
 namespace {
 
-// Half of the planner's lead, so that it has had time to store the start, and hosts have time to obey.
-constexpr int64_t kGraceMs = 1500;
-
-// Those of the hosts that can get work. A region that is not heard is taken to run those that it
-// expects.
+// Those of the hosts that can get work. Any that are counted but not heard are taken to.
 LaneTotals WorkingLanes(Time now, const Snapshot& snapshot, const ReportBook& reports) {
-  const wire::Policy& policy = snapshot.policy();
-  std::map<std::string, double> reported;
+  std::vector<double> unheard = CountedLanes(snapshot.state()).regions;
+  LaneTotals lanes{std::vector<double>(unheard.size())};
   for (const wire::CellReport* report : reports.Matchers(now)) {
-    double& lanes = reported[report->region()];
+    const std::optional<int> region = snapshot.FindRegion(report->region());
     for (const wire::CellReport::Pool& pool : report->pools()) {
-      if (const auto* hardware = Named(policy.classes(), pool.hardware()))
-        lanes += 1.0 * pool.usable_hosts() * hardware->lanes();
+      const auto* hardware = Named(snapshot.policy().classes(), pool.hardware());
+      if (!region || hardware == nullptr) continue;
+      lanes.regions[*region] += 1.0 * pool.usable_hosts() * hardware->lanes();
+      unheard[*region] -= 1.0 * pool.live_hosts() * hardware->lanes();
     }
   }
-  LaneTotals lanes{AllLanes(policy).regions};
-  for (int region = 0; region < policy.regions_size(); ++region) {
-    if (const auto found = reported.find(policy.regions(region).name()); found != reported.end())
-      lanes.regions[region] = found->second;
+  for (size_t region = 0; region < unheard.size(); ++region) {
+    lanes.regions[region] += std::max(unheard[region], 0.0);
     lanes.fleet += lanes.regions[region];
   }
   return lanes;
@@ -38,26 +32,10 @@ LaneTotals WorkingLanes(Time now, const Snapshot& snapshot, const ReportBook& re
 
 }  // namespace
 
-std::map<std::string, float> CeilingsForOverdueCaps(Time now, wire::FleetTime time, const Snapshot& snapshot,
-                                                    const ReportBook& reports) {
-  std::map<std::string, float> ceilings;
-  time.set_reached_ms(time.reached_ms() - kGraceMs);
-  if (DuePowerCaps(time, snapshot.policy()).begun_caps().empty()) return ceilings;
-  wire::Policy policy = snapshot.policy();
-  const std::vector<std::optional<double>> in_force = CapLanes(policy);
-  AdvancePowerCaps(time, policy);
-  const std::vector<std::optional<double>> due = CapLanes(policy);
-  const auto share = [&](int scope, double lanes) {
-    const double cap = due[scope].value_or(HUGE_VAL);
-    return cap < std::min(in_force[scope].value_or(HUGE_VAL), lanes) ? cap / lanes : 1;
-  };
-  const LaneTotals lanes = WorkingLanes(now, snapshot, reports);
-  for (int region = 0; region < policy.regions_size(); ++region) {
-    const double ceiling =
-        std::min(share(region, lanes.regions[region]), share(policy.regions_size(), lanes.fleet));
-    if (ceiling < policy.host_budget()) ceilings[policy.regions(region).name()] = static_cast<float>(ceiling);
-  }
-  return ceilings;
+std::map<std::string, float> CeilingsForOverdueCaps(Time now, const wire::FleetTime& time,
+                                                    const Snapshot& snapshot, const ReportBook& reports) {
+  if (!HasWaitingCap(snapshot.policy())) return {};
+  return CeilingsForOverdueCaps(time, snapshot.policy(), WorkingLanes(now, snapshot, reports));
 }
 
 }  // namespace tariff

@@ -64,7 +64,9 @@ class Relay final : public RouterRole {
     beat.set_reaches_control(!draining_ && ReachesControl(now));
     beat.set_vouches(std::ranges::any_of(coordinators(), [](const Peer* it) { return it->beat.vouches(); }));
     beat.set_apart(IsApart(now));
-    if (peer.hello.region() == self().region()) beat.set_ceiling(Ceiling(now));
+    if (peer.hello.region() != self().region()) return;
+    beat.set_ceiling(Ceiling(now));
+    beat.set_fleet_ms(FleetMs(now));
   }
   Time NextTick() const override { return std::min(tick_at_, NextUplinkTick()); }
   void OnTick(Time now) override;

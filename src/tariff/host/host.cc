@@ -52,6 +52,7 @@ wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes&
       HostName(config.region, config.hardware, config.any_number ? name : absl::StrCat(config.number)));
   hello.set_number(config.any_number ? 0 : config.number);
   hello.set_unnumbered(config.any_number);
+  if (config.any_number) hello.set_origin(config.origin);
   return hello;
 }
 

@@ -29,6 +29,8 @@ struct HostConfig {
   bool tells_warm_from_cold = true;
   // If each process makes up its own `name`: what its predecessor's had in common with it.
   std::string family{};
+  // As in `Hello`.
+  uint64_t origin = 0;
 };
 
 // Runs baselines first, buys optional steps by worth per cost, and meters its allowance.

@@ -24,7 +24,9 @@ void Roster::TakeShare(Place place) {
   uint32_t lanes = snapshot_->policy().classes(pools_[place.first].hardware).lanes();
   if (member.peer != nullptr && member.peer->hello.lanes() > 0)
     lanes = std::min(lanes, member.peer->hello.lanes());
-  const double most = lanes * std::min(snapshot_->policy().host_budget(), ceiling_ > 0 ? ceiling_ : 1.0);
+  const double most = member.uncounted_until ? 0
+                                             : lanes * std::min(snapshot_->policy().host_budget(),
+                                                                ceiling_ > 0 ? ceiling_ : 1.0);
   member.most = most;
   if (!capped_ && member.peer != nullptr) member.share = most;
   host.lanes = static_cast<float>(lanes);
@@ -138,6 +140,11 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
   Member& member = pools_[pool].hosts[offset];
   HostView& host = market_.View(member.id);
   member.attendance.OnHeard(now, peer.beat.serving());
+  if (member.uncounted_until && (now >= *member.uncounted_until || ceiling_ == 0)) {
+    member.uncounted_until.reset();
+    TakeShare(found->second);
+    ++revision_;
+  }
   // Only a version that the host stands on counts: one that has just started may hold an older one.
   member.version = std::max(member.version, peer.version);
   if (peer.version >= snapshot_->version()) member.up_to_date_at = now;

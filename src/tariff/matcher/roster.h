@@ -117,6 +117,8 @@ class Roster {
     bool permitted = false;
     Version version{};
     Time up_to_date_at;
+    // One that joins under a ceiling gets no work until that has had time to fall for it.
+    std::optional<Time> uncounted_until;
     Attendance attendance;
     Slowness slowness;
     RankerRecord ranker;
@@ -135,6 +137,8 @@ class Roster {
   HostView& View(Place place) { return market_.View(At(place).id); }
   // Applies the version to a host that is there.
   void Settle(Time now, Place place);
+  // Whether it is among `State.drained_hosts`.
+  bool HasFormerDrain(Place place) const;
   static bool Unable(Time now, const Member& member);
   static wire::HostReport::State StateOf(Time now, const Member& member);
   void TakeShare(Place place);

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kRollPeriod = std::chrono::seconds(5);
 constexpr Duration kLostMemory = std::chrono::minutes(10);
+// For a report to reach a coordinator, and its beat to come back.
+constexpr Duration kRecount = FromMillis(1500);
 constexpr size_t kMostLost = 256;
 
 }  // namespace
@@ -64,12 +66,31 @@ void Roster::Enrol(Time now, Peer& peer, bool own) {
   member.peer = &peer;
   member.own = own;
   member.up_to_date_at = now;
+  if (ceiling_ > 0) member.uncounted_until = now + kRecount;
   member.attendance.Excuse(now);
   market_.View(id).free_at = market_.View(id).baselines_done_at = now;
   ++revision_;
   rolled_at_ = kLongAgo;
   Settle(now, {index, offset});
+  for (int other = 0; !snapshot_->state().drained_hosts().empty() && other < std::ssize(members); ++other) {
+    if (members[other].peer != nullptr && members[other].drained) Settle(now, {index, other});
+  }
   OnLoad(now, peer, peer.beat.received(), peer.beat.host());
+}
+
+// Hosts that share a machine and all their flags cannot be told apart, so the first by name take the drains.
+bool Roster::HasFormerDrain(Place place) const {
+  const wire::Hello& hello = At(place).peer->hello;
+  const auto drains =
+      std::ranges::count_if(snapshot_->state().drained_hosts(), [&](const wire::DrainedHost& host) {
+        return host.origin() == hello.origin() &&
+               host.name().starts_with(HostName(hello.region(), hello.hardware(), ""));
+      });
+  const auto comes_first = [&](const Member& other) {
+    return other.peer != nullptr && other.peer->hello.origin() == hello.origin() &&
+           other.peer->hello.name() < hello.name();
+  };
+  return drains > 0 && std::ranges::count_if(pools_[place.first].hosts, comes_first) < drains;
 }
 
 void Roster::Settle(Time now, Place place) {
@@ -77,7 +98,7 @@ void Roster::Settle(Time now, Place place) {
   const wire::Hello& hello = member.peer->hello;
   places_[member.peer->link] = place;
   const bool worked = !member.drained || LeavingAt(place);
-  member.drained = all_drained_ || snapshot_->IsDrained(hello.name());
+  member.drained = all_drained_ || snapshot_->IsDrained(hello.name()) || HasFormerDrain(place);
   if (!member.drained) member.undrained = snapshot_->version();
   // Gateways leave a drained region at once.
   SetLeaving(place, member.drained && worked && capped_ && member.own && member.share > 0 && !all_drained_);
@@ -116,6 +137,7 @@ wire::HostReport::State Roster::StateOf(Time now, const Member& member) {
 }
 
 void Roster::NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, wire::CellReport& report) {
+  report.set_heeds_unlisted_drains(true);
   report.set_all_hosts(now >= rolled_at_ + kRollPeriod);
   if (report.all_hosts()) rolled_at_ = now;
   const auto name = [&](const std::string& host, wire::HostReport::State state, const Peer* peer,

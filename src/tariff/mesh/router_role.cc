@@ -4,12 +4,15 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/mesh/read_proof.h"
+#include "tariff/policy/cap_times.h"
 
 namespace tariff {
 namespace {
 
 constexpr Duration kReadRetry = FromMillis(300);
 constexpr Duration kUplinkRetry = FromMillis(50);
+// Beyond any cap's start, and still a Duration.
+constexpr int64_t kLatestMs = int64_t{1} << 50;
 
 bool Leads(Time now, const Peer& peer) {
   return !peer.Is(wire::Hello::HOST) && peer.beat.reaches_control() && peer.IsFresh(now);
@@ -37,16 +40,34 @@ bool RouterRole::IsApart(Time now) const {
                               [&](const Peer* peer) { return Leads(now, *peer) && !peer->beat.apart(); });
 }
 
+int64_t RouterRole::FleetMs(Time now) const {
+  return fleet_epoch_ ? (now - *fleet_epoch_) / std::chrono::milliseconds(1) : 0;
+}
+
 float RouterRole::Ceiling(Time now) {
-  if (!snapshot() || std::ranges::none_of(snapshot()->policy().power_caps(), &wire::Policy::PowerCap::start))
+  if (!snapshot() || !HasWaitingCap(snapshot()->policy())) {
+    fleet_epoch_.reset();
     return ceiling_ = 0;
-  std::optional<float> lowest;
+  }
+  float lowest = 1;
+  int64_t latest_ms = 0;
   for (const Peer* peer : coordinators()) {
     // One that lacks the last change may not know that its cap was called off.
-    if (peer->IsFresh(now) && Number(peer->version) >= snapshot()->state().change().version())
-      lowest = std::min(lowest.value_or(1), peer->beat.ceiling() > 0 ? peer->beat.ceiling() : 1);
+    if (!peer->IsFresh(now) || Number(peer->version) < snapshot()->state().change().version()) continue;
+    if (peer->beat.ceiling() > 0) lowest = std::min(lowest, peer->beat.ceiling());
+    latest_ms = std::max(latest_ms, std::min(peer->beat.fleet_ms(), kLatestMs));
   }
-  if (lowest) ceiling_ = *lowest < 1 ? *lowest : 0;
+  if (latest_ms > 0) {
+    fleet_epoch_ = now - std::chrono::milliseconds(latest_ms);
+    ceiling_ = lowest < 1 ? lowest : 0;
+  } else if (fleet_epoch_ && now >= ceiling_at_ + kBeatPeriod) {
+    ceiling_at_ = now;
+    wire::FleetTime time;
+    time.set_reached_ms(FleetMs(now));
+    time.set_passed_ms(FleetMs(now));
+    ceiling_ = CeilingsForOverdueCaps(time, snapshot()->policy(),
+                                      CountedLanes(snapshot()->state()))[self().region()];
+  }
   return ceiling_;
 }
 

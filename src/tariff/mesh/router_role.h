@@ -32,8 +32,11 @@ class RouterRole : public MeshRole {
   bool ReachesControl(Time now) const;
   // Whether none of the coordinators that it reaches hears a majority. Reports then go to another region too.
   bool IsApart(Time now) const;
-  // The lowest `Beat.ceiling` of its coordinators, or 0. It keeps the last while it hears none.
+  // The lowest `Beat.ceiling` of its coordinators, or 0. While it hears none, it works that out from their
+  // last time.
   float Ceiling(Time now);
+  // The `Beat.fleet_ms` that Ceiling last saw, plus the time since. 0 if there was none.
+  int64_t FleetMs(Time now) const;
   void Report(Time now, wire::Message& report);
   // The first half of that: it says which history the report's version is of.
   void Identify(wire::Message& report);
@@ -85,7 +88,10 @@ class RouterRole : public MeshRole {
   std::optional<MerkleTree> nonces_;
   uint64_t own_reads_ = 0;
   Time retry_at_ = kNever;
+  // When the fleet's time was 0, by this node's steady clock.
+  std::optional<Time> fleet_epoch_;
   float ceiling_ = 0;
+  Time ceiling_at_ = kLongAgo;
 };
 
 }  // namespace tariff

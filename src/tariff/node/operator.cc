@@ -10,6 +10,7 @@
 #include "tariff/admin/history.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/text.h"
+#include "tariff/policy/stored_form.h"
 
 namespace tariff {
 namespace {
@@ -139,7 +140,9 @@ absl::StatusOr<wire::State> Operator::Read(Present* present) const {
   if (present != nullptr) {
     *present = {{response->arriving().begin(), response->arriving().end()}, response->time()};
   }
-  return response->state();
+  wire::State state = response->state();
+  *state.mutable_policy() = AsStated(state.policy());
+  return state;
 }
 
 absl::StatusOr<wire::ChangeHistory> Operator::History(const wire::AdminRequest::History& request) const {
@@ -147,7 +150,11 @@ absl::StatusOr<wire::ChangeHistory> Operator::History(const wire::AdminRequest::
   *admin.mutable_history() = request;
   const absl::StatusOr<wire::AdminResponse> response = Ask(admin);
   if (!response.ok()) return response.status();
-  return response->history();
+  wire::ChangeHistory history = response->history();
+  for (wire::ChangeHistory::Entry& entry : *history.mutable_entries()) {
+    if (entry.has_policy()) *entry.mutable_policy() = AsStated(entry.policy());
+  }
+  return history;
 }
 
 absl::StatusOr<wire::Models> Operator::Models(const std::string& product) const {

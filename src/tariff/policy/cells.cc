@@ -23,6 +23,7 @@ std::vector<std::string> HostsOf(const wire::Policy::Cell& cell) {
 
 absl::flat_hash_set<std::string> DrainedNames(const wire::Policy& policy) {
   absl::flat_hash_set<std::string> names(policy.drained().begin(), policy.drained().end());
+  names.insert(policy.unlisted_drains().begin(), policy.unlisted_drains().end());
   for (const wire::Policy::Cell& cell : policy.cells()) {
     if (!names.contains(cell.name())) continue;
     for (std::string& host : HostsOf(cell)) names.insert(std::move(host));

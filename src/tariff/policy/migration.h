@@ -10,4 +10,7 @@ namespace tariff {
 // the same result, so it depends on nothing else.
 void Migrate(wire::State& state);
 
+// Takes out of `State.drained_hosts` those whose former names are no longer drained.
+void DropUndrainedHosts(wire::State& state);
+
 }  // namespace tariff

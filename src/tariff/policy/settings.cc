@@ -11,6 +11,7 @@
 #include "absl/strings/str_join.h"
 #include "absl/time/time.h"
 #include "tariff/economy/catalog.h"
+#include "tariff/policy/stored_form.h"
 
 namespace tariff {
 namespace {
@@ -164,7 +165,8 @@ std::string FormatTime(int64_t unix_seconds) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixSeconds(unix_seconds), absl::UTCTimeZone());
 }
 
-std::vector<Setting> ListSettings(const Policy& policy) {
+std::vector<Setting> ListSettings(const Policy& stored) {
+  const Policy policy = AsStated(stored);
   std::vector<Setting> out;
   const Policy::Product top = TopLevelProduct(policy);
   ListTopLevel(policy, out);

@@ -23,7 +23,7 @@ struct Setting {
 };
 
 // The whole policy, in the order of a file. Files and differences are both made from this.
-std::vector<Setting> ListSettings(const wire::Policy& policy);
+std::vector<Setting> ListSettings(const wire::Policy& stored);
 
 // Text that ParsePolicy turns back into a valid `policy`.
 std::string FormatPolicy(const wire::Policy& policy);

@@ -1,0 +1,77 @@
+#include "tariff/policy/cap_times.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <optional>
+#include <vector>
+
+#include "tariff/policy/named.h"
+
+namespace tariff {
+namespace {
+
+using Policy = wire::Policy;
+
+// A second to reach every host, one for the meters' window, and one to spare.
+constexpr int64_t kLeadSeconds = 3;
+// Half of that lead, so that the planner has had time to store the start, and hosts have time to obey.
+constexpr int64_t kGraceMs = 1500;
+
+}  // namespace
+
+bool Begins(const wire::FleetTime& time, const Policy::PowerCap& cap) {
+  return cap.start() != 0 && cap.start() <= time.reached_ms() / 1000 + kLeadSeconds;
+}
+
+bool Ends(const wire::FleetTime& time, const Policy::PowerCap& cap) {
+  return cap.end() > 0 && cap.end() <= time.passed_ms() / 1000;
+}
+
+bool HasWaitingCap(const Policy& policy) {
+  return std::ranges::any_of(policy.power_caps(), &Policy::PowerCap::start);
+}
+
+void AdvancePowerCaps(const wire::FleetTime& time, Policy& policy) {
+  auto& caps = *policy.mutable_power_caps();
+  caps.erase(std::remove_if(caps.begin(), caps.end(), [&](const auto& cap) { return Ends(time, cap); }),
+             caps.end());
+  for (Policy::PowerCap& cap : caps) {
+    if (Begins(time, cap)) cap.clear_start();
+  }
+}
+
+LaneTotals CountedLanes(const wire::State& state) {
+  LaneTotals lanes = AllLanes(state.policy());
+  for (const wire::Census& row : state.census()) {
+    const std::optional<int> region = PlaceOf(state.policy().regions(), row.region());
+    if (region && row.version() != 0)
+      lanes.regions[*region] = static_cast<double>(std::min(row.lanes(), row.most_lanes()));
+  }
+  lanes.fleet = std::accumulate(lanes.regions.begin(), lanes.regions.end(), 0.0);
+  return lanes;
+}
+
+std::map<std::string, float> CeilingsForOverdueCaps(wire::FleetTime time, const Policy& policy,
+                                                    const LaneTotals& lanes) {
+  std::map<std::string, float> ceilings;
+  time.set_reached_ms(time.reached_ms() - kGraceMs);
+  if (std::ranges::none_of(policy.power_caps(), [&](const auto& cap) { return Begins(time, cap); }))
+    return ceilings;
+  Policy later = policy;
+  AdvancePowerCaps(time, later);
+  const std::vector<std::optional<double>> in_force = CapLanes(policy);
+  const std::vector<std::optional<double>> due = CapLanes(later);
+  const auto share = [&](int scope, double all) {
+    const double cap = due[scope].value_or(HUGE_VAL);
+    return cap < std::min(in_force[scope].value_or(HUGE_VAL), all) ? cap / all : 1;
+  };
+  for (int region = 0; region < policy.regions_size(); ++region) {
+    const double ceiling =
+        std::min(share(region, lanes.regions[region]), share(policy.regions_size(), lanes.fleet));
+    if (ceiling < policy.host_budget()) ceilings[policy.regions(region).name()] = static_cast<float>(ceiling);
+  }
+  return ceilings;
+}
+
+}  // namespace tariff

@@ -43,7 +43,7 @@ acknowledged change that way, by putting B's disk back to before the recovery. S
 shows itself in B's reports for 7 s before it founds. This is the guard's one rule whose safety needs clocks. The gap is timed by both members' clocks, since A's stands still while its machine is suspended.
 
 Our second wrong guess was to take a refused connection for proof that B was stopped, which let B stay down for any time. A firewall that rejects gives A the same refusals while B runs.
-A longer absence cannot be made safe: whatever A sees, B may have spent that time in a recovery with C, and then have had its disk put back. So a reboot beside a lost member needs `recover`.
+The guards alone cannot make a longer absence safe: whatever A sees, B may have spent that time in a recovery with C, and then have had its disk put back. So a reboot beside a lost member needs [the coordinators' word](bugs/a-reboot-beside-a-lost-member-stopped-the-store.md).
 
 Guards of three members now ask each other for a report every 0.4 s, where a calm one asked nothing. Five members need none of this: one gone and one restarting leave a quorum.
 

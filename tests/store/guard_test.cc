@@ -162,6 +162,46 @@ TEST(Guard, OneOfAPairWhosePartnerHasLongRefusedConnectionsWaitsForTheThird) {
   EXPECT_FALSE(Client(members.access()).Read().ok());
 }
 
+// The partner returns from a long absence, and `client` speaks for coordinators that hold `version`.
+void RebootBesideALostMember(Members& members, Client& client, uint64_t version) {
+  client.Append("kept");
+  members.Kill(2);
+  ASSERT_TRUE(ArePaired(members));
+  members.Kill(1);
+  ASSERT_TRUE(Eventually([&] { return !members.ReportOf(0).former_partner().empty(); }));
+  members.Start(1);
+  client.store().OnDoubt([version](Time, const Store::Assurance& assure) {
+    wire::LineageTip tip;
+    tip.set_version(version);
+    assure(tip);
+  });
+}
+
+TEST(Guard, APairGoesOnAfterARebootIfItHasTheCoordinatorsVersion) {
+  Members members(3);
+  members.Create();
+  Client client(members.access());
+  RebootBesideALostMember(members, client, 1);
+  EXPECT_EQ(MarkOf(client.Newest()), "kept");
+  client.Append("later");
+  members.KillAll();
+  members.StartAll();
+  EXPECT_EQ(MarkOf(client.Newest()), "later");
+}
+
+TEST(Guard, APairThatLacksTheCoordinatorsVersionWaitsForTheThird) {
+  Members members(3);
+  members.Create();
+  Client client(members.access());
+  RebootBesideALostMember(members, client, 2);
+  ASSERT_TRUE(
+      Eventually([&] { return members.ReportOf(0).lacks_version() || members.ReportOf(1).lacks_version(); }));
+  for (const int member : {0, 1})
+    EXPECT_TRUE(members.Says(member, "waiting for " + members.access().members[2]));
+  members.Start(2);
+  EXPECT_EQ(MarkOf(client.Newest()), "kept");
+}
+
 TEST(Guard, ASurvivorStopsToCompareLogsWhenAMajorityRestarts) {
   Members members(3);
   members.Create();

@@ -42,7 +42,18 @@ MeshCoordinator::MeshCoordinator(CoordinatorConfig config, Network& network, Sto
       tenure_(*this, store_, quorum_),
       post_(*this),
       rolls_(*this, quorum_, Random::Mix(ProcessSeed(network.notary(), config_.seed))),
-      leasing_(*this, quorum_, tenure_, rolls_, post_, reports_) {}
+      leasing_(*this, quorum_, tenure_, rolls_, post_, reports_) {
+  store.OnDoubt([this](Time now, Store::Assurance assurance) {
+    assurance_ = std::move(assurance);
+    doubted_at_ = now;
+    quorum_.PollForItself(now);
+  });
+}
+
+void MeshCoordinator::AssureStore() {
+  if (assurance_ && quorum_.current_at() >= doubted_at_ && !refill_.AwaitsChoice())
+    std::exchange(assurance_, nullptr)(tip());
+}
 
 // Each of two colleagues dials the other. They speak over the link that the first by name has dialled.
 bool MeshCoordinator::IsSpare(Time now, const Peer& link) const {
@@ -183,6 +194,7 @@ void MeshCoordinator::DoRound(Time now) {
   }
   quorum_.SetReadStore(store_.VouchesForKnown());
   quorum_.OnTick(now);
+  AssureStore();
   if (quorum_.released())
     ceilings_ = CeilingsForOverdueCaps(now, TimeOfDay(now), *quorum_.released(), reports_);
   gateway_lists_.Tick(now, *this);

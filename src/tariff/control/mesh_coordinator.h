@@ -154,6 +154,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     warm_at_ = now + kWarmUp;
   }
   void Save();
+  void AssureStore();
   void TakeUpSavedForRouters(Time now);
   void TakeUpSaved(Time now, const SnapshotPtr& first);
   void TakeOffer(Time now);
@@ -234,6 +235,9 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   wire::CellReport parsed_;  // kept for its memory
   // What its folder held at the start, until it has a version.
   SnapshotPtr in_folder_;
+  // The store's last question, until a poll that began after it has ended.
+  Store::Assurance assurance_;
+  Time doubted_at_;
   // A colleague's state, until it may be adopted.
   SnapshotPtr offered_;
   // What it had released when it was last stopped, until the store and its colleagues have had time to speak.

@@ -63,6 +63,11 @@ class Store {
   // Reports newer versions from now on, through any failure. It may skip some, and never goes back.
   virtual void Watch(Callback<SnapshotPtr> on_version) = 0;
 
+  // A store without a quorum may be able to go on, if it is told what it must not lose. It then asks, again
+  // and again. The answer must be as new as any version that was released before the question.
+  using Assurance = std::function<void(const wire::LineageTip&)>;
+  virtual void OnDoubt(const Callback<Assurance>& /*ask*/) {}
+
   // Learned models lie beside the versions, so that none rides in them. Each product numbers its own. This
   // stores one under a number that is still free, and drops those below `oldest_kept`.
   // After an error it may have.

@@ -14,6 +14,7 @@
 #include "tariff/store/guard_api.h"
 #include "tariff/store/history_reader.h"
 #include "tariff/store/member_pool.h"
+#include "tariff/store/pair_rescue.h"
 #include "tariff/store/schema.h"
 
 namespace tariff {
@@ -103,6 +104,10 @@ class EtcdStore final : public MeteredStore {
     });
   }
 
+  void OnDoubt(const Callback<Assurance>& ask) override {
+    Enqueue([this, ask] { on_doubt_ = ask; });
+  }
+
   void SaveModel(const std::string& product, uint64_t number, std::string bytes, uint64_t oldest_kept,
                  Callback<absl::Status> done) override {
     Call(std::move(done), [this,
@@ -162,8 +167,20 @@ class EtcdStore final : public MeteredStore {
       lock.unlock();
       for (const auto& task : tasks) task();
       if (pool_.guarded()) AskForEnds();
+      if (pool_.guarded() && on_doubt_) LookForPair();
       pool_.Turn();
     }
+  }
+
+  void LookForPair() {
+    for (size_t member = 0; member < members_.size(); ++member) {
+      if (pool_.Serves(member)) return;
+    }
+    rescue_.Look(Now(), [this](const PairRescue::Reports& pair) {
+      Reply(on_doubt_, Assurance([this, pair](const wire::LineageTip& newest) {
+              Enqueue([this, pair, newest] { rescue_.Order(pair, newest); });
+            }));
+    });
   }
 
   // Members have no metrics of their own.
@@ -272,6 +289,8 @@ class EtcdStore final : public MeteredStore {
   absl::BitGen random_;
   MemberPool pool_;
   HistoryReader history_{pool_};
+  Callback<Assurance> on_doubt_;
+  PairRescue rescue_{pool_.rpc(), members_};
   std::thread thread_;
 };
 

@@ -109,6 +109,8 @@ class GrpcDesk final : public Desk, public wire::Guard::Service {
         return {grpc::FAILED_PRECONDITION, "another restore has come first, or the member holds data"};
       backup_sum_ = sum;
     }
+    if (order->recover().has_keeps() && (order_ || report_.accepts_loss()))
+      return {grpc::FAILED_PRECONDITION, "another order has come first"};
     order_ = *order;
     *report = report_;
     return grpc::Status::OK;

@@ -103,11 +103,12 @@ class Guard {
     if (const std::optional<uint64_t> paired = PairedAt(view_)) paired_at_ = paired;
     if (self_.phase() == Report::VOTING) self_.set_holds_all(paired_at_ && !self_.partner().empty());
     if (view_.in_phase > kOfferLasts) EndOffer();
-    if (auto order = desk_.TakeOrder()) {
+    if (self_.quorum()) self_.clear_former_partner();
+    if (auto order = desk_.TakeOrder(); order && !IsVoid(order->recover())) {
       if (MayPair(self_) && !order->recover().without().empty()) found_at_ = now + kRecoveryShown;
       SetOrder(*std::move(order), now + kOrderLasts);
     }
-    if (now > order_ends_) SetOrder({}, kNever);
+    if (now > order_ends_ || (order_.recover().has_keeps() && !MayGoOnByWord(view_))) SetOrder({}, kNever);
     if (now > doubt_ends_) {
       doubt_ends_ = kNever;
       if (self_.phase() == Report::WAITING) Stop();
@@ -122,11 +123,17 @@ class Guard {
     Publish();
   }
 
+  bool IsVoid(const wire::GuardOrder::Recover& order) const {
+    return order.has_keeps() && (order.ticket() != self_.ticket() || !MayGoOnByWord(view_));
+  }
+
   void WatchForRecovery(Time now) {
     const auto [partner, answered] = lookout_.LastAnswer(self_.partner());
     const bool lapsed = watch_.Lapsed(now, partner, answered);
     if (self_.holds_all() && (lapsed || SeesRecovery(view_))) {
+      const std::string former = lapsed ? self_.partner() : "";
       Unpair();
+      self_.set_former_partner(former);
       DrawTicket();
       lookout_.Forget();
       lookout_.Describe(view_);
@@ -252,10 +259,18 @@ class Guard {
         source.witnesses.push_back(peer.holdings());
     }
     if (!copies_.empty()) source.copy = copies_.back();
-    if (order_.has_recover() || (order_.has_restore() && !source.copy))
+    if (order_.recover().has_keeps()) {
+      source.keeps = order_.recover().keeps();
+    } else if (order_.has_recover() || (order_.has_restore() && !source.copy)) {
       source.above = Version{order_.above()};
+    }
     Enter(Report::FOUNDING);
     absl::StatusOr<std::string> seed = MakeSeed(options_, rpc_, source, lock_);
+    if (source.keeps && absl::IsOutOfRange(seed.status())) {
+      self_.set_lacks_version(true);
+      SetOrder({}, kNever);
+      return seed.status();
+    }
     if (!seed.ok()) {
       doubt_ends_ = Now() + kDoubtLasts;
       return seed.status();
@@ -374,6 +389,8 @@ class Guard {
     paired_at_.reset();
     self_.clear_holds_all();
     self_.clear_partner();
+    self_.clear_former_partner();
+    self_.clear_lacks_version();
     self_.clear_paired_at();
   }
 

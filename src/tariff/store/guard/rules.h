@@ -111,6 +111,10 @@ std::string PartnerIn(const std::vector<Seat>& roster, const Report& self);
 std::optional<uint64_t> PairedAt(const View& view);
 // A peer has the order to recover, or has been in a later generation than this member.
 bool SeesRecovery(const View& view);
+// A coordinator's order ends once the third member is back, or the partner has failed it.
+inline bool MayGoOnByWord(const View& view) {
+  return view.peers.size() < 2 && (view.peers.empty() || !view.peers.front().lacks_version());
+}
 // This guard and its peers, but those excused.
 std::vector<const Report*> Participants(const View& view);
 // Of these waiting members, one whose damaged log may be the last to hold an acknowledged write, or null.

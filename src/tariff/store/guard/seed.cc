@@ -219,6 +219,14 @@ absl::StatusOr<std::string> MakeSeed(const GuardOptions& options, Rpc& rpc, cons
   const auto etcd = (source.above ? OpenWhatIsSound : Open)(options, rpc, source, lock);
   const absl::StatusOr<etcd::RangeResponse> state = etcd.ok() ? AwaitState(rpc, **etcd) : etcd.status();
   if (!state.ok()) return state.status();
+  if (source.keeps) {
+    const wire::State newest =
+        state->kvs().empty() ? wire::State() : OutlineOf(state->kvs(0).value()).value_or(wire::State());
+    if (newest.version() < source.keeps->version() || !AccountsFor(newest, *source.keeps)) {
+      return absl::OutOfRangeError(
+          absl::StrCat("this member lacks the coordinators' version ", source.keeps->version()));
+    }
+  }
   const std::string url = PrivateUrl();
   absl::Status status = ClearSpaceAlarms(rpc, url);
   status.Update(Compact(rpc, url, state->header().revision(), kSlowStep));

@@ -19,6 +19,8 @@ struct SeedSource {
   std::optional<Version> above;
   // Of the other members' databases, which were made by the same log.
   std::vector<Holdings> witnesses = {};
+  // The seed fails with OutOfRange unless it has this version.
+  std::optional<wire::LineageTip> keeps = {};
 };
 
 // Runs a private etcd in the scratch folder. The source stays as it was.

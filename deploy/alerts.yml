@@ -46,6 +46,11 @@ groups:
           avg by (scorer, of) (label_replace(
             label_replace(tariff_fleet_estimate_ratio, "scorer", "$1", "exported_scorer", "(.+)"),
             "of", "$1", "exported_of", "(.+)"))
+      - record: product_scorer_of:tariff_product_estimate_ratio:avg
+        expr: >-
+          avg by (product, scorer, of) (label_replace(label_replace(
+            label_replace(tariff_product_estimate_ratio, "product", "$1", "exported_product", "(.+)"),
+            "scorer", "$1", "exported_scorer", "(.+)"), "of", "$1", "exported_of", "(.+)"))
       - record: region:tariff_region_stranded_lanes:max
         expr: >-
           max by (region) (label_replace(tariff_region_stranded_lanes, "region", "$1", "exported_region", "(.+)"))
@@ -206,11 +211,13 @@ groups:
           summary: "The value model fails on over 5% of the requests in {{ $labels.region }}."
           runbook: docs/runbook.md#tariffvaluemodelfailing
       - alert: TariffEstimatesOff
-        expr: abs(log2(scorer_of:tariff_fleet_estimate_ratio:avg)) > 1
+        expr: >-
+          abs(log2(product_scorer_of:tariff_product_estimate_ratio:avg
+            or on () scorer_of:tariff_fleet_estimate_ratio:avg)) > 1
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "The estimated {{ $labels.of }} of {{ $labels.scorer }} is wrong by more than a factor of 2."
+          summary: "The estimated {{ $labels.of }} of {{ with $labels.product }}{{ . }}/{{ end }}{{ $labels.scorer }} is wrong by more than a factor of 2."
           runbook: docs/runbook.md#tariffestimatesoff
       - alert: TariffBudgetStranded
         expr: >-

@@ -146,6 +146,19 @@ tests:
           - {labels: '{alertname="TariffStoreMemberDown", member="down"}', value: 1}
           - {labels: '{alertname="TariffEstimatesOff", scorer="large", of="gain"}', value: 1}
 
+  - name: any product's wrong estimate is noticed
+    interval: 1m
+    input_series:
+      - {series: tariff_planner_elected, values: 1x40}
+      - {series: 'tariff_fleet_estimate_ratio{scorer="large", of="cost"}', values: 1x40}
+      - {series: 'tariff_product_estimate_ratio{product="default", scorer="large", of="cost"}', values: 1x40}
+      - {series: 'tariff_product_estimate_ratio{product="ads", scorer="large", of="cost"}', values: 2.5x40}
+    promql_expr_test:
+      - expr: count by (alertname, product) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="TariffEstimatesOff", product="ads"}', value: 1}
+
   - name: two hosts of one name are noticed though no host is scraped
     interval: 1m
     input_series:

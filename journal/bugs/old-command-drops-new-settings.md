@@ -11,6 +11,6 @@ them.
 coordinator refuses an `apply` that states none of the later settings and would remove one. The commands of 0.1.0 and 0.2.0 look alike on the
 wire, so the latter cannot remove the last such setting either.
 
-**Still open.** The `show` and `--dry-run` of 0.1.0 hide those settings. To refuse their read would refuse every command of 0.2.0 that reads. A reply that only 0.1.0 cannot parse would also stop its budget cuts, which read first. Expected to fail: `KnownBugOfCommands.*`.
+**Still open.** The `show` and `--dry-run` of 0.1.0 hide those settings. To refuse their read would refuse every command of 0.2.0 that reads. A reply that only 0.1.0 cannot parse would also stop its budget cuts, which read first.
 
 **Test.** `ChangeTest.AnOldCommandDropsNoSettingThatItMayNotKnow`, `Releases.ASettingOfALaterOneIsNoticedAtAnyDepth`.

@@ -37,6 +37,7 @@ struct ChangeFlags {
   std::string reason;
   bool dry_run = false;
   bool force = false;
+  bool exact = false;
   bool wait = false;
   double wait_s = 30;
 };
@@ -81,7 +82,8 @@ absl::Status DryRun(const Operator& fleet, const wire::ChangeRequest& request, c
 // dropping lost hosts from a file, is taken out of `request` if it would refuse baselines.
 // Returns the warnings.
 absl::StatusOr<std::string> Foresee(const Operator& fleet, wire::ChangeRequest& request,
-                                    const Snapshot& current, const Operator::Present& present, bool force) {
+                                    const Snapshot& current, const Operator::Present& present,
+                                    const ChangeFlags& flags) {
   absl::StatusOr<Proposal> proposal = Propose(current, request, "");
   // A coordinator takes the request only on this same policy, and so rejects it too.
   if (!proposal.ok() || !proposal->policy) return "";
@@ -93,8 +95,8 @@ absl::StatusOr<std::string> Foresee(const Operator& fleet, wire::ChangeRequest& 
   if (!status.ok()) return status.status();
   if (absl::Status known = CheckHosts(*status, request, current.policy(), *proposal->policy); !known.ok())
     return known;
-  // An exact apply asks for all that it lacks to be removed.
-  if (!force && !request.apply().exact()) {
+  // An undo is an exact apply too, but its user has not asked for anything to be removed.
+  if (!flags.force && !flags.exact) {
     if (absl::Status unused = CheckRemovesNothingInUse(current.policy(), *proposal->policy, *status);
         !unused.ok())
       return unused;
@@ -107,7 +109,7 @@ absl::StatusOr<std::string> Foresee(const Operator& fleet, wire::ChangeRequest& 
     return Shortfalls(current.state(), policy, running, present.arriving, mix);
   };
   absl::Status safe = CheckNoOutage(current.policy(), *proposal->policy, *status, shortfalls);
-  if (!safe.ok() && !force) {
+  if (!safe.ok() && !flags.force) {
     if (!request.has_apply() || request.apply().exact()) return safe;
     const std::vector<std::string> notes =
         KeepLostHostsLanes(current.policy(), running, *request.mutable_apply()->mutable_policy());
@@ -213,8 +215,7 @@ class Submission {
     if (!request.ok()) return request.status();
     const absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Make(*current);
     if (snapshot.ok()) {
-      const absl::StatusOr<std::string> warnings =
-          Foresee(fleet_, *request, **snapshot, present, flags_.force);
+      const absl::StatusOr<std::string> warnings = Foresee(fleet_, *request, **snapshot, present, flags_);
       if (!warnings.ok()) return warnings.status();
       if (std::exchange(warned_, *warnings) != *warnings) std::cerr << *warnings;
     }
@@ -275,8 +276,12 @@ void OnChange(CLI::App& command, ChangeMaker make) {
   OnRun(command, [&command, flags, make = std::move(make), print = std::move(print),
                   connect = AddFleetFlags(command)] {
     const absl::StatusOr<Operator> fleet = connect();
-    const CLI::Option* product = command.get_option_no_throw("--product");
-    flags->for_product = product != nullptr && product->count() > 0;
+    const auto given = [&](const char* name) {
+      const CLI::Option* option = command.get_option_no_throw(name);
+      return option != nullptr && option->count() > 0;
+    };
+    flags->for_product = given("--product");
+    flags->exact = given("--exact");
     return fleet.ok() ? Submission(*fleet, make, *flags, print).Run() : fleet.status();
   });
 }

@@ -394,6 +394,19 @@ TEST_F(Commands, AKindThatAnEarlierReleaseCopiedHidesNoChange) {
             StatusCode::kFailedPrecondition);
 }
 
+TEST_F(Commands, ATeamsRollbackBringsBackTheSpeedOfAScorerThatItHadDropped) {
+  AddAds();
+  Request edit;
+  edit.set_product("ads");
+  wire::Policy::Product& table = *edit.mutable_apply_product()->mutable_table() = TopLevelProduct(policy());
+  table.set_name("ads");
+  Must(edit);
+  ASSERT_FALSE(policy().classes(0).speed().contains("tiny"));
+  ASSERT_EQ(Undo("ads"), absl::OkStatus());
+  const PipelinePtr ads = Snapshot::Make(state).value()->pipelines().Named("ads");
+  EXPECT_EQ(ads->Speed(0, ads->catalog().FindScorer("tiny").value_or(0)), 2);
+}
+
 // Routers of 0.4.0 take a policy only if all of `drained` are known places.
 TEST_F(Commands, AKeptDrainIsStoredWhereAnEarlierReleasePassesOverIt) {
   Must("drain { names: 'east/old/9' }");

@@ -1,4 +1,5 @@
 // Timed caps, where a machine's time of day is wrong.
+#include <gtest/gtest-spi.h>
 
 #include <functional>
 #include <map>
@@ -173,6 +174,17 @@ TEST_F(OverdueCap, CountsHostsThatPauseOrStartWhileTheStoreIsDown) {
   for (const NodeId host : {hosts[2], hosts[4]}) engine().Resume(host);
   expect_kept();
   EXPECT_GT(LanesSpentIn(1s), 2.5);
+}
+
+using KnownBugOfOverdueCaps = OverdueCap;
+
+TEST_F(KnownBugOfOverdueCaps, OneThatHasBegunOutlastsItsEndWhileTheStoreIsDown) {
+  ASSERT_TRUE(SetCap(kNoon, 0, TrueTime() + 4).has_changed());
+  RunFor(2s);
+  for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
+  RunFor(5s);
+  const double lanes = LanesSpentIn(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(lanes, 3.6), "lanes");
 }
 
 class OneWrongClock : public WallClocks, public testing::WithParamInterface<int> {};

@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from harness import wait_for
 from operating import (
     FEATURES,
     ROOMY_FLAGS,
@@ -75,6 +76,16 @@ def test_hosts_and_a_hardware_class_join_a_region(fleet):
             await_answers([host], 20)
         await_status(fleet, lambda status: region_of(status, "west")["live_hosts"] == 4, "the new hosts")
     assert not failures(rows)
+
+
+def test_an_undo_does_not_remove_the_class_of_a_working_host(fleet):
+    fleet.env["TARIFF_COORDINATORS"] = fleet.addresses("coordinator")[0]
+    apply(fleet, lambda text: text + "[classes.extra]\n", "--wait")
+    fleet.start(like(fleet, fleet.nodes["west/gen2/0"], "west/extra/0", **{"class": "extra"}))
+    wait_for(lambda: re.search("west/extra/0 .*serving", fleet.tariff("status", "--hosts").stdout))
+    undo = fleet.tariff("policy", "rollback", check=False)
+    assert undo.returncode == 3 and "west/extra/0" in undo.stderr
+    fleet.tariff("policy", "rollback", "--force")
 
 
 def test_a_host_that_the_policy_does_not_expect_serves(fleet):

@@ -109,6 +109,19 @@ def test_an_upgrade_keeps_a_drain_and_refuses_under_one_percent(fleet):
     assert len(failures(rows)) < 0.01 * len(rows)
 
 
+@pytest.mark.parametrize("fleet", ["0.4.0"], indirect=True)
+def test_the_last_release_can_also_be_upgraded_from_its_hosts_inwards(fleet):
+    with fleet.load() as rows:
+        await_full_spend(fleet)
+        for kind in ("host", "gateway", "matcher", "coordinator", "store"):
+            for node in fleet.find(kind):
+                upgrade(fleet, [node])
+        fleet.program = TARIFF
+        await_full_spend(fleet)
+    print(f"{len(failures(rows))} of {len(rows)} requests had no answer")
+    assert len(failures(rows)) < 0.01 * len(rows)
+
+
 @pytest.mark.parametrize(
     "order", ["store coordinator matcher host gateway", "gateway host matcher coordinator store"]
 )

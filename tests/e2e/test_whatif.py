@@ -1,11 +1,15 @@
 """`tariff whatif` on an operator's own policy and decision log."""
 
 import json
+import re
+import signal
 import subprocess
+import time
 
 import pytest
 
 from harness import TARIFF
+from known_bug import known_bug, promise
 from operating import await_answers, edited_policy
 
 POLICY = """format = 1
@@ -84,7 +88,9 @@ def test_bad_input_is_named(tmp_path, log, flags, cause):
     assert result.returncode == 2 and cause in result.stderr
 
 
-def test_a_running_fleets_log_gives_about_the_worth_that_it_traded(make_fleet):
+@pytest.fixture
+def fleet(make_fleet):
+    """Its matchers log every decision."""
     fleet = make_fleet("seed = 1\nduration_s = 3600\ndeadline_ms = 1000\n"
                        "regions.east = { hosts = { gen2 = 2, gen3 = 1 }, rate = 100 }")
     fleet.tariff("policy", "apply", "--wait",
@@ -93,9 +99,34 @@ def test_a_running_fleets_log_gives_about_the_worth_that_it_traded(make_fleet):
         matcher.stop()
         matcher.command += ["--decisions", str(fleet.folder / f"{matcher.name}.jsonl")]
         fleet.start(matcher)
+    return fleet
+
+
+def log_of(fleet):
+    return "".join(file.read_text() for file in fleet.folder.glob("*.jsonl"))
+
+
+@known_bug("only matchers log decisions, so a request that a gateway refused is not counted")
+def test_a_request_that_reached_no_matcher_counts_as_traffic(fleet):
+    with fleet.load():
+        await_answers(fleet.find("host"), 400)
+        for matcher in fleet.find("matcher"):
+            matcher.stop(signal.SIGTERM)
+        time.sleep(8)
+        for matcher in fleet.find("matcher"):
+            fleet.start(matcher)
+        await_answers(fleet.find("host"), 400)
+    for matcher in fleet.find("matcher"):
+        matcher.stop(signal.SIGTERM)
+    report = whatif(fleet.folder, log_of(fleet), "--json", policy=fleet.tariff("policy", "show").stdout)
+    rate = int(re.findall(r"(\d+) requests a second", json.loads(report.stdout)["assumptions"][0])[0])
+    promise(rate > 85, f"100 requests a second are taken for {rate}")
+
+
+def test_a_running_fleets_log_gives_about_the_worth_that_it_traded(fleet):
     with fleet.load():
         await_answers(fleet.find("host"), 800)
-    log = "".join(file.read_text() for file in fleet.folder.glob("*.jsonl"))
+    log = log_of(fleet)
     lines = [line for line in map(json.loads, log.splitlines()) if "refused" not in line]
     assert all(line["item_cost_us"]["light"] > 0 for line in lines)
     traded = 100 * sum(line["value"] * line["estimated_gain"][line["depth"]] for line in lines) / len(lines)

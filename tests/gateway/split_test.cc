@@ -1,7 +1,9 @@
 // What a gateway counts for the two sides of a staged change.
+#include "tariff/gateway/split.h"
 #include "gateway/one_gateway.h"
 #include "tariff/gateway/outcome_sieve.h"
 #include "tariff/stage/arm_sums.h"
+#include "tariff/stage/step_book.h"
 
 namespace tariff {
 namespace {
@@ -108,6 +110,31 @@ TEST_F(StagedGateway, GivesEachSideItsOwnNameWhicheverReleaseTheHostRuns) {
     Reply(reply);
     EXPECT_EQ(responses_[caller_].back().answer().depth(), staged ? "renamed" : "wide");
   }
+}
+
+TEST_F(StagedGateway, AnOutcomeThatIsReportedToTwoGatewaysCountsOnce) {
+  Change(kWide);
+  const wire::Rollout& rollout = products_.rollout();
+  StepBook book;
+  for (const uint64_t gateway : {1, 2}) {
+    Split split(gateway);
+    split.Adopt(snapshot_->pipelines().all().front(), "east");
+    // The second gets only the good ones.
+    for (uint64_t id = 0; id < 100; id += gateway) {
+      wire::Sample sample;
+      sample.set_id(id + 1);
+      sample.set_step(StepKey(rollout, wire::Rollout::USERS));
+      sample.set_candidate(id < 50);
+      sample.set_user_bucket(id % 5);
+      sample.set_value(1);
+      sample.set_quality(id % 2 == 0 ? 1 : 0);
+      split.OnOutcome(sample);
+    }
+    wire::GatewayReport report;
+    split.Flush(Time(), report);
+    book.Add(Time(), rollout, report.arms(0));
+  }
+  EXPECT_NEAR(book.Findings(rollout).quality().candidate(), 0.5, 1e-6);
 }
 
 TEST(OutcomeSieve, DropsRepeatsAndAbsurdOutcomesButNotARareLossOfAllQuality) {

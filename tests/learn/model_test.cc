@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "learn/paper_loop.h"
 #include "tariff/economy/arms.h"
@@ -66,16 +65,23 @@ TEST(StagedDefinition, KeepsItsOwnGainIfPromotedAndLeavesItToNoOther) {
 }
 
 // As under a model that was frozen before the change.
-TEST(KnownBug, ADepthThatNoFitHasSeenWithAnotherScorerKeepsTheGainOfItsName) {
+TEST(CarriedOver, ADepthThatGetsAnotherScorerLosesTheGainOfItsName) {
   wire::Policy policy = PaperMarket(1).snapshot()->policy();
   wire::Model model = CarriedOver({}, Catalog(policy));
   auto& gains = *model.mutable_blind()->mutable_gain()->add_terms()->mutable_weights();
   gains.Resize(policy.depths_size(), 0);
   gains[1] = -3;
+  wire::Policy::Stage& stage = *policy.mutable_depths(1)->mutable_stages()->rbegin();
+  stage.set_items(stage.items() + 1);
+  EXPECT_EQ(GainsOf(model, Catalog(policy), {})[1], -3);
+  ASSERT_NE(stage.scorer(), policy.scorers().rbegin()->name());
+  stage.set_scorer(policy.scorers().rbegin()->name());
+  EXPECT_GE(GainsOf(model, Catalog(policy), {})[1], 0);
+  // An earlier release's model still tells which scorers it has never seen.
+  model.clear_depth_keys();
   policy.add_scorers()->set_name("better");
-  policy.mutable_depths(1)->mutable_stages()->rbegin()->set_scorer("better");
-  const float gain = GainsOf(model, Catalog(policy), {})[1];
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(gain, 0), "-3");
+  stage.set_scorer("better");
+  EXPECT_GE(GainsOf(model, Catalog(policy), {})[1], 0);
 }
 
 TEST_F(Learned, OnePartsWinAfterAChangeOfTheDepthsKeepsTheOthers) {

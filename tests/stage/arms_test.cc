@@ -1,5 +1,6 @@
 #include "stage/staged_policy.h"
 #include "tariff/economy/estimate.h"
+#include "tariff/economy/forced_depth.h"
 #include "tariff/gateway/estimator.h"
 #include "tariff/mesh/layouts.h"
 
@@ -59,7 +60,7 @@ TEST_F(Arms, WorkFromAGatewayThatLagsCannotBuyTheCandidatesModel) {
   EXPECT_THAT(work.gain(), ElementsAre(0, 0));
 }
 
-TEST_F(Arms, AHoldoutsBidIsNotItsWorth) {
+TEST_F(Arms, AHoldoutsDepthIsForcedAndItsBidIsNotItsWorth) {
   ASSERT_EQ(Make(Apply({{"[classes.gen2]",
                          "[learning]\nholdout = { share = 0.5, depth = 'deep' }\n[classes.gen2]"}})),
             "");
@@ -68,6 +69,7 @@ TEST_F(Arms, AHoldoutsBidIsNotItsWorth) {
     const wire::Work work = Estimate(false);
     held_out += work.study().holdout() ? 1 : 0;
     EXPECT_EQ(TrueWorth(work, 1), 1);
+    EXPECT_EQ(AssignedDepth(*snapshot_->pipelines().Named(""), work) == 1, work.study().holdout());
   }
   EXPECT_GT(held_out, 10);
 }

@@ -157,4 +157,16 @@ void CollectFleet(const Status& status, MetricSink& sink) {
   for (const auto& region : status.regions()) CollectRegion(region, sink);
 }
 
+void CollectEstimates(const wire::FleetStatus::Product& product,
+                      const std::map<std::string, double>& gain_ratios, MetricSink& sink) {
+  const auto add = [&](std::string_view of, const std::map<std::string, double>& ratios) {
+    for (const auto& [scorer, ratio] : ratios) {
+      sink.Gauge("tariff_product_estimate_ratio", "Observed over predicted.", ratio,
+                 {{"product", product.name()}, {"scorer", scorer}, {"of", of}});
+    }
+  };
+  add("gain", gain_ratios);
+  add("cost", {product.cost_ratios().begin(), product.cost_ratios().end()});
+}
+
 }  // namespace tariff

@@ -86,7 +86,8 @@ void DescribeInFull(const Pipeline& pipeline, const Status::Product& line, const
   for (int index = 0; index < catalog.scorer_count(); ++index) {
     Status::Scorer& scorer = *status.add_scorers();
     scorer.set_name(catalog.scorers()[index].name);
-    if (line.has_spend() && served.all > 0) scorer.set_cost_ratio(1 + served.cost_errors[index] / served.all);
+    if (line.cost_ratios().contains(scorer.name()))
+      scorer.set_cost_ratio(line.cost_ratios().at(scorer.name()));
   }
 }
 
@@ -157,6 +158,9 @@ void AddProducts(const Snapshot& snapshot, const FleetView& view, Status& status
       depth.set_name(pipeline->catalog().depths()[index].name);
       depth.set_answers(served.answers[index]);
     }
+    for (int index = 0; heard && served.all > 0 && index < pipeline->catalog().scorer_count(); ++index)
+      (*line.mutable_cost_ratios())[pipeline->catalog().scorers()[index].name] =
+          1 + served.cost_errors[index] / served.all;
     if (pipelines.all().size() == 1 || pipeline == pipelines.Named(view.product))
       DescribeInFull(*pipeline, line, served, status);
   }

@@ -162,6 +162,22 @@ Policy WithProductBack(Policy::Product table, const Policy& earlier, Policy poli
   return policy;
 }
 
+// Classes lose their speeds for a scorer that no product has. A team may not edit classes, so its table
+// states them.
+void TakeDroppedSpeeds(const Policy& earlier, const Policy& current, Policy::Product& table) {
+  const std::vector<Policy::Product> tables = Tables(current);
+  for (Policy::Scorer& scorer : *table.mutable_scorers()) {
+    const auto has_it = [&](const Policy::Product& other) {
+      return Named(other.scorers(), scorer.name()) != nullptr;
+    };
+    if (std::ranges::any_of(tables, has_it)) continue;
+    for (const Policy::HardwareClass& was : earlier.classes()) {
+      if (was.speed().contains(scorer.name()) && Named(current.classes(), was.name()) != nullptr)
+        scorer.mutable_speed()->insert({was.name(), was.speed().at(scorer.name())});
+    }
+  }
+}
+
 absl::StatusOr<Request> ToTable(const std::string& product, const Entry& target, const Policy& current,
                                 bool exact) {
   std::optional<Policy::Product> table = TableOf(target.policy(), product);
@@ -172,6 +188,7 @@ absl::StatusOr<Request> ToTable(const std::string& product, const Entry& target,
   Request request;
   if (TableOf(current, product)) {
     if (!exact) ClearOverrides(*table);
+    TakeDroppedSpeeds(target.policy(), current, *table);
     *request.mutable_apply_product()->mutable_table() = *std::move(table);
     request.mutable_apply_product()->set_exact(exact);
   } else {

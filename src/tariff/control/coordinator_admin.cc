@@ -120,7 +120,10 @@ wire::FleetStatus MeshCoordinator::Status(Time now, const std::string& product) 
 }
 
 void MeshCoordinator::Collect(MetricSink& sink) const {
-  CollectFleet(Status(ticked_at_), sink);
+  const wire::FleetStatus status = Status(ticked_at_);
+  CollectFleet(status, sink);
+  for (const wire::FleetStatus::Product& product : status.products())
+    CollectEstimates(product, learning_.GainRatios(ticked_at_, product.name()), sink);
   sink.Gauge("tariff_planner_elected", "1 on the coordinator that plans.",
              IsPlanner() && CanWrite(ticked_at_) && store_.write_error().empty() ? 1 : 0);
   sink.Gauge("tariff_store_behind", "1 while the store lacks a version that coordinators hold.",

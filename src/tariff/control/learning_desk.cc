@@ -86,4 +86,9 @@ void LearningDesk::Describe(Time now, wire::FleetStatus& status) const {
   if (const ProductDesk* desk = Find(status.product())) desk->Describe(now, status);
 }
 
+std::map<std::string, double> LearningDesk::GainRatios(Time now, std::string_view product) const {
+  const ProductDesk* desk = Find(product);
+  return desk != nullptr ? desk->GainRatios(now) : std::map<std::string, double>();
+}
+
 }  // namespace tariff

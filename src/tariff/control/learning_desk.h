@@ -1,6 +1,7 @@
 #pragma once
 
 #include <future>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -29,6 +30,8 @@ class LearningDesk {
   uint64_t ModelNumber(std::string_view product) const;
   // That of `status.product()`.
   void Describe(Time now, wire::FleetStatus& status) const;
+  // As in ProductDesk.
+  std::map<std::string, double> GainRatios(Time now, std::string_view product) const;
 
  private:
   // Follows the mesh's version.

@@ -178,10 +178,19 @@ void ProductDesk::Describe(Time now, wire::FleetStatus& status) const {
   learning.set_frozen(settings.has_frozen_model() && settings.frozen_model() == model_.origin());
   learning.set_model(settings.off() ? 0 : model_.origin());
   if (!settings.off() && model_.blind().has_gain()) learning.set_blind_source(wire::LearningStatus::LEARNED);
-  if (learning.gain_ratio_size() != status.scorers_size()) return;
-  for (int scorer = 0; scorer < status.scorers_size(); ++scorer) {
-    status.mutable_scorers(scorer)->set_gain_ratio(learning.gain_ratio(scorer));
+  const std::map<std::string, double> ratios = GainRatios(now);
+  for (wire::FleetStatus::Scorer& scorer : *status.mutable_scorers()) {
+    if (ratios.contains(scorer.name())) scorer.set_gain_ratio(ratios.at(scorer.name()));
   }
+}
+
+std::map<std::string, double> ProductDesk::GainRatios(Time now) const {
+  std::map<std::string, double> named;
+  const auto& ratios = guidance_.status().gain_ratio();
+  if (!Guided(now) || ratios.size() != pipeline_->catalog().scorer_count()) return named;
+  for (int scorer = 0; scorer < ratios.size(); ++scorer)
+    named[pipeline_->catalog().scorers()[scorer].name] = ratios[scorer];
+  return named;
 }
 
 }  // namespace tariff

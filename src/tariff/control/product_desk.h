@@ -1,6 +1,7 @@
 #pragma once
 
 #include <future>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -37,6 +38,8 @@ class ProductDesk {
   // The number of the newest model that it has, which a store has held.
   uint64_t model_number() const { return model_.number(); }
   void Describe(Time now, wire::FleetStatus& status) const;
+  // By scorer: observed over predicted. Empty if that is not known.
+  std::map<std::string, double> GainRatios(Time now) const;
   // Null unless this node leads.
   Learner* learner() { return learner_ ? &*learner_ : nullptr; }
   Outbox& outbox() { return outbox_; }

@@ -11,6 +11,13 @@ std::optional<int> PinnedDepth(const Pipeline& pipeline, const wire::Work& work)
 
 std::optional<int> AssignedDepth(const Pipeline& pipeline, const wire::Work& work) {
   const wire::Study& study = work.study();
+  if (study.holdout() && !pipeline.pinned_depth()) {
+    const std::optional<int> depth = pipeline.catalog().FindDepth(pipeline.learning().holdout_depth());
+    // Nobody can outbid a baseline.
+    return depth && depth != kBaseline && Has(pipeline.SeenBy(study.candidate()).enabled(), *depth)
+               ? depth
+               : std::nullopt;
+  }
   if (!pipeline.staged() || !study.has_explored_depth()) return std::nullopt;
   // Its gateway names no depth if the caller's estimate leaves the trial's out.
   const Arm& arm = pipeline.arm(study.candidate());

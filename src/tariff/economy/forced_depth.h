@@ -10,7 +10,7 @@ namespace tariff {
 
 // The pin of its product, or of its arm. A trial's users have the other arm's, for when they miss the model.
 std::optional<int> PinnedDepth(const Pipeline& pipeline, const wire::Work& work);
-// That of the trial that it is in. It comes before a pin, if a host can serve it.
+// That of the trial or holdout that it is in. A trial comes before a pin, if a host can serve it.
 std::optional<int> AssignedDepth(const Pipeline& pipeline, const wire::Work& work);
 
 }  // namespace tariff

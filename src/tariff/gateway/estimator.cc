@@ -85,7 +85,7 @@ v1::Explanation::Stop StopOf(const Pipeline& pipeline, const wire::Work& work, c
   const bool pinned = PinnedDepth(pipeline, work).has_value();
   if (assigned && (steered || stop == v1::Explanation::PINNED) &&
       (!pinned || assigned == pipeline.SeenBy(work.study().candidate()).FindDepth(answer.depth())))
-    return v1::Explanation::TRIAL;
+    return work.study().holdout() ? v1::Explanation::HOLDOUT : v1::Explanation::TRIAL;
   return steered && pinned ? v1::Explanation::PINNED : stop;
 }
 

@@ -9,15 +9,13 @@
 namespace tariff {
 namespace {
 
-constexpr size_t kRememberedIds = 50'000;
 constexpr size_t kRememberedQualities = 1000;
 constexpr float kCredible = 10;
 
 }  // namespace
 
 void OutcomeSieve::Add(const Outcome& outcome) {
-  if (ids_[0].size() >= kRememberedIds) ids_[1] = std::exchange(ids_[0], {});
-  if (ids_[1].contains(outcome.id) || !ids_[0].insert(outcome.id).second) return;
+  if (!ids_.Add(outcome.id)) return;
   waiting_.push_back(outcome);
   latest_.push_back(outcome.quality);
   if (latest_.size() > kRememberedQualities) latest_.pop_front();

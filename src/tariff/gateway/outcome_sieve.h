@@ -1,11 +1,10 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <deque>
 #include <vector>
 
-#include "absl/container/flat_hash_set.h"
+#include "tariff/stage/recent_ids.h"
 
 namespace tariff {
 
@@ -22,6 +21,8 @@ class OutcomeSieve {
     float quality = 0;
     // The baseline's estimated quality.
     float expected = 0;
+    // It came with a receipt, which a caller can send to other gateways too.
+    bool reported = false;
   };
 
   void Add(const Outcome& outcome);
@@ -32,8 +33,7 @@ class OutcomeSieve {
  private:
   std::vector<Outcome> waiting_;
   std::deque<float> latest_;
-  // The ids of the latest outcomes, and of as many before those.
-  std::array<absl::flat_hash_set<uint64_t>, 2> ids_;
+  RecentIds ids_;
 };
 
 }  // namespace tariff

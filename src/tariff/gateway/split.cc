@@ -14,6 +14,8 @@ namespace tariff {
 namespace {
 
 constexpr float kPriceMemory = 500;
+// They then take as much of a report as its sums do.
+constexpr int kListedOutcomes = 500;
 
 // A depth that the estimate leaves out has its parent's gain, and the parent may be one arm's alone.
 float MostGain(const Catalog& catalog, std::span<const int> depths,
@@ -23,6 +25,17 @@ float MostGain(const Catalog& catalog, std::span<const int> depths,
     if (gains[depth] != gains[catalog.depths()[depth].parent]) most = std::max(most, gains[depth]);
   }
   return most;
+}
+
+void ListReported(std::span<const OutcomeSieve::Outcome> outcomes, wire::ArmReport& arms) {
+  for (const OutcomeSieve::Outcome& outcome : outcomes) {
+    if (!outcome.reported || outcome.step != arms.step() || arms.outcome_ids_size() >= kListedOutcomes)
+      continue;
+    arms.add_outcome_ids(outcome.id);
+    arms.add_outcome_rows(outcome.bucket + (outcome.candidate ? kUserBuckets : 0));
+    for (const float figure : {outcome.value, outcome.quality, outcome.expected})
+      arms.add_outcome_figures(figure);
+  }
 }
 
 }  // namespace
@@ -101,11 +114,12 @@ void Split::OnResponse(const Ticket& ticket, const wire::Work& work, const v1::R
 void Split::OnOutcome(const wire::Sample& sample) {
   if (SumsOf(sample.step()) == nullptr) return;
   outcomes_.Add({sample.id(), sample.step(), sample.candidate(), sample.user_bucket(), sample.value(),
-                 sample.quality(), sample.supplied_baseline()});
+                 sample.quality(), sample.supplied_baseline(), true});
 }
 
 void Split::Flush(Time now, wire::GatewayReport& report) {
-  for (const OutcomeSieve::Outcome& outcome : outcomes_.Take(LargestStatedGain(pipeline_->catalog()))) {
+  const std::vector<OutcomeSieve::Outcome> outcomes = outcomes_.Take(LargestStatedGain(pipeline_->catalog()));
+  for (const OutcomeSieve::Outcome& outcome : outcomes) {
     ArmSums* sums = SumsOf(outcome.step);
     if (sums == nullptr) continue;
     sums->Of(outcome.candidate, ArmSums::kQuality).Add(outcome.bucket, outcome.quality, outcome.value);
@@ -120,6 +134,7 @@ void Split::Flush(Time now, wire::GatewayReport& report) {
     arms.set_id(id);
     arms.set_step(step);
     sums.Write(arms);
+    ListReported(outcomes, arms);
   }
   sampler_.Tick(now);
 }

@@ -8,6 +8,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/arms.h"
 #include "tariff/economy/estimate.h"
+#include "tariff/economy/stable_hash.h"
 
 namespace tariff {
 namespace {
@@ -59,9 +60,22 @@ std::string OutputName(const Catalog& catalog, const Depth& depth) {
   return depth.name.ends_with(kCandidateSuffix) ? NameWithStages(catalog, depth) : depth.name;
 }
 
+uint64_t KeyOfScorers(const Catalog& catalog, const Depth& depth) {
+  uint64_t key = 0;
+  for (const Stage& stage : depth.stages) Absorb(key, catalog.scorers()[stage.scorer].name);
+  return key;
+}
+
+// What was learned under a name is a fair guess for other numbers of items, but not for other scorers.
 int ColumnOfDepth(const wire::Model& model, const Catalog& catalog, const Depth& depth) {
-  const int exact = Column(model.depths(), NameWithStages(catalog, depth));
-  return exact >= 0 ? exact : Column(model.depths(), OutputName(catalog, depth));
+  if (const int exact = Column(model.depths(), NameWithStages(catalog, depth)); exact >= 0) return exact;
+  const int named = Column(model.depths(), OutputName(catalog, depth));
+  if (named >= 0 && named < model.depth_keys_size())
+    return model.depth_keys(named) == KeyOfScorers(catalog, depth) ? named : -1;
+  const auto is_known = [&](const Stage& stage) {
+    return Column(model.scorers(), catalog.scorers()[stage.scorer].name) >= 0;
+  };
+  return std::ranges::all_of(depth.stages, is_known) ? named : -1;
 }
 
 google::protobuf::RepeatedField<float> Picked(const google::protobuf::RepeatedField<float>& numbers,
@@ -126,7 +140,11 @@ wire::Model CarriedOver(const wire::Model& model, const Catalog& catalog) {
   wire::Model carried = model;
   carried.clear_depths();
   carried.clear_scorers();
-  for (const Depth& depth : catalog.depths()) carried.add_depths(OutputName(catalog, depth));
+  carried.clear_depth_keys();
+  for (const Depth& depth : catalog.depths()) {
+    carried.add_depths(OutputName(catalog, depth));
+    carried.add_depth_keys(KeyOfScorers(catalog, depth));
+  }
   for (const Scorer& scorer : catalog.scorers()) carried.add_scorers(scorer.name);
   const auto carry = [&](wire::Model::Head& head) {
     if (!same_baseline) head.clear_gain();

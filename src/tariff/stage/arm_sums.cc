@@ -25,7 +25,18 @@ void ArmSums::Write(wire::ArmReport& report) const {
   }
 }
 
-void ArmSums::Merge(const wire::ArmReport& report) {
+void ArmSums::TakeOut(const wire::ArmReport& report, int outcome) {
+  if (outcome >= report.outcome_rows_size() || outcome >= report.outcome_figures_size() / 3) return;
+  const uint32_t row = report.outcome_rows(outcome);
+  const double value = report.outcome_figures(3 * outcome);
+  const double quality = report.outcome_figures(3 * outcome + 1);
+  const double expected = report.outcome_figures(3 * outcome + 2);
+  if (row >= 2 * kUserBuckets || !std::isfinite(value + quality + expected)) return;
+  Of(row >= kUserBuckets, kQuality).Add(row % kUserBuckets, quality, -value);
+  Of(row >= kUserBuckets, kExpectedQuality).Add(row % kUserBuckets, expected, -value);
+}
+
+void ArmSums::Merge(const wire::ArmReport& report, std::span<const int> repeats) {
   const int more = IsPartial(report) ? 0 : kMeasures - kNetWorth;
   const auto is_sound = [&](const auto& sums, int measures) {
     return sums.size() == int64_t{report.rows_size()} * 2 * measures &&
@@ -45,6 +56,7 @@ void ArmSums::Merge(const wire::ArmReport& report) {
   };
   merge(report.sums(), 0, kNetWorth);
   merge(report.more_sums(), kNetWorth, more);
+  for (const int outcome : repeats) TakeOut(report, outcome);
 }
 
 }  // namespace tariff

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 
 #include "tariff/stage/users.h"
 #include "tariff/wire/policy.pb.h"
@@ -49,10 +50,13 @@ class ArmSums {
 
   // Only the rows that hold anything. The candidate's are numbered from `kUserBuckets`.
   void Write(wire::ArmReport& report) const;
-  // Passes over a report that is malformed.
-  void Merge(const wire::ArmReport& report);
+  // Passes over a report that is malformed. `repeats` are the places of its listed outcomes that are not to
+  // count.
+  void Merge(const wire::ArmReport& report, std::span<const int> repeats = {});
 
  private:
+  void TakeOut(const wire::ArmReport& report, int outcome);
+
   std::array<std::array<UserMean, kMeasures>, 2> means_{};
 };
 

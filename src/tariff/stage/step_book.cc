@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
+#include <vector>
 
 #include "absl/strings/str_format.h"
 #include "tariff/economy/arms.h"
@@ -36,8 +37,12 @@ void StepBook::Add(Time now, const wire::Rollout& rollout, const wire::ArmReport
   if (ids_[1].contains(report.id()) || !ids_[0].insert(report.id()).second) return;
   if (heard_at_ != kLongAgo) observed_ += std::min(now - heard_at_, kLongestGap);
   heard_at_ = now;
-  all_.Merge(report);
-  window_.Merge(report);
+  std::vector<int> repeats;
+  for (int outcome = 0; outcome < report.outcome_ids_size(); ++outcome) {
+    if (!outcomes_.Add(report.outcome_ids(outcome))) repeats.push_back(outcome);
+  }
+  all_.Merge(report, repeats);
+  window_.Merge(report, repeats);
   if (observed_ >= window_began_ + kLeastWindow) CloseWindow(rollout);
 }
 

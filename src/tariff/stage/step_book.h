@@ -7,6 +7,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "tariff/economy/units.h"
 #include "tariff/stage/arm_sums.h"
+#include "tariff/stage/recent_ids.h"
 
 namespace tariff {
 
@@ -42,6 +43,7 @@ class StepBook {
   // The ids of reports since `ids_since_`, and of those for as long before.
   std::array<absl::flat_hash_set<uint64_t>, 2> ids_;
   Time ids_since_ = kLongAgo;
+  RecentIds outcomes_;
 };
 
 }  // namespace tariff

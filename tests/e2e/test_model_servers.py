@@ -1,6 +1,7 @@
 """`tariff-host --models` against a server written from the Open Inference Protocol's specification."""
 
 import importlib
+import signal
 import struct
 import subprocess
 import threading
@@ -193,6 +194,48 @@ def test_only_a_version_that_has_been_checked_gives_scores(shop, server, listed)
     server.versions = server.versions | {"5": lambda scores: 2 * scores}
     wait_for(lambda: ask() or {2} in seen)
     assert seen == {frozenset({1}), frozenset({2})}
+
+
+def test_after_a_stall_the_checked_version_serves_and_a_refused_one_does_not(shop, server):
+    shop.describe(server.scorer("first"))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    server.versions = server.versions | {"4": lambda scores: scores * np.nan}
+    shop.await_log("its earlier model stays")
+    stalled = threading.Event()
+
+    def stall(_request, texts, context):
+        if b"stall" in texts:
+            stalled.set()
+            wait_for(lambda: not context.is_active())
+
+    server.on_call = stall
+    wait_for(lambda: shop.call([1], x=[0, 0], text=["stall"]) and stalled.is_set())
+    shop.await_log("has passed its checks again")
+    wait_for(lambda: shop.call(**REQUEST).HasField("answer"))
+    assert shop.host_log(0).count("is loaded") == 1
+
+
+def test_a_host_that_is_paused_in_a_retry_stops_no_other(shop, server):
+    shop.describe(server.scorer("first"))
+    host = shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    calls = []
+
+    def pause_at_the_retry(_request, texts, _context):
+        calls.extend(text for text in texts if text == b"forbidden")
+        # The first may name no version, and is then repeated at once.
+        if len(calls) == 3:
+            host.send_signal(signal.SIGSTOP)
+
+    server.on_call = pause_at_the_retry
+    try:
+        assert shop.call([1], x=[0, 0], text=["forbidden"]).HasField("refusal") and len(calls) == 3
+        shop.add_host(1, BIN / "tariff-host", "--models", shop.models, "--lanes", 2)
+        wait_for(lambda: shop.call(**REQUEST).HasField("answer"))
+    finally:
+        server.on_call = lambda *_: None
+        host.send_signal(signal.SIGCONT)
 
 
 def test_a_server_that_rejects_every_call_makes_no_request_malformed(shop, server):

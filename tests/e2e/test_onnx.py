@@ -283,6 +283,13 @@ def test_bad_requests_get_their_causes(switch):
     assert "repeated for each item" in fleet.error(range(1000), {"x": [1] * 40_000})
 
 
+def test_padding_counts_against_the_limit_of_a_run(switch):
+    nodes = [models.node("ReduceMax", ["x"], ["y"], axes=[1])]
+    fleet = switch(models.model(nodes, [("x", T.FLOAT, [1000, "width"])], [("y", T.FLOAT, [1000, 1])]))
+    assert fleet.scores([7], x=[1, 3]) == {7: 3}
+    assert "padding would take" in fleet.error([7], x=[1] * 40_000)
+
+
 def test_lists_may_be_empty_repetitive_or_long(switch):
     fleet = switch(models.linear())
     assert fleet.scores([]) == {}
@@ -443,6 +450,16 @@ def test_a_scorer_comes_and_goes_and_costs_only_its_depth_to_callers_that_lack_i
     shop.describe(FIRST)
     shop.await_log("the ranker lacks second", shop.host_log(0).count("the ranker lacks second") + 1)
     assert shop.scores(IDS, x=X, colour=colours) == LINEAR
+
+
+def test_no_warning_hides_another(shop):
+    models.save(models.colours(), shop.models / "second.onnx")
+    serve(shop, models.linear(), SECOND, TWO_SCORERS)
+    models.save(models.linear(weights=np.ones((3, 1)), width=3), shop.models / "first.onnx")
+    shop.await_log("has other inputs")
+    warning = shop.rank(range(5001), x=[float("nan")] + [1.0] * 10_001).warning
+    for part in ("as NaN", "more than the first 5000", "its earlier model serves", "the feature 'colour'"):
+        assert warning.count(part) == 1
 
 
 def test_a_request_that_a_deeper_model_rejects_is_told_why(shop):

@@ -83,7 +83,7 @@ TEST_F(ShelfTest, WheneverAFolderIsSwappedAFileServesOnlyUnderItsOwnManifest) {
     std::string served;
     for (int look = 0; look < 12; ++look) {
       Look(1);
-      const Mapping& mapping = shelf_.stock()->scorers.at("only").served->mapping;
+      const Mapping& mapping = shelf_.stock()->scorers.at("only").front()->mapping;
       served = static_cast<Echo&>(mapping.model()).release;
       ASSERT_THAT(mapping.inputs().front().features, testing::ElementsAre(served));
     }

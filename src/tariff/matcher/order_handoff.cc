@@ -2,24 +2,18 @@
 // the baseline. So whatever becomes of the second host costs only depth, and its work is never resent.
 #include <algorithm>
 
-#include "absl/strings/match.h"
 #include "tariff/economy/stable_hash.h"
 #include "tariff/matcher/orders.h"
+#include "tariff/mesh/warning.h"
 
 namespace tariff {
 namespace {
-
-void AddWarning(const std::string& warning, v1::Answer& answer) {
-  if (absl::StrContains(answer.warning(), warning)) return;
-  answer.set_warning(absl::StrContains(warning, answer.warning()) ? warning
-                                                                  : answer.warning() + "; " + warning);
-}
 
 // Adds to the second host's answer what only the first knows.
 void Join(const v1::Answer& first, const Splits::Head& head, v1::Answer& answer) {
   answer.set_first_host(first.host());
   answer.set_first_stages(head.stages.size());
-  AddWarning(first.warning(), answer);
+  AddWarning(first.warning(), *answer.mutable_warning());
   if (first.has_measured()) {
     v1::Measured measured = first.measured();
     for (int scorer = 0;
@@ -92,7 +86,7 @@ void Orders::OnSecondReply(Time now, Order& order, Peer& host, wire::Message&& m
   if (reply.refusal().reason() == v1::Refusal::RANKER_FAILED) dispatcher_.OnFailure(now, host);
   wire::Reply& held = *order.held;
   held.set_lane_us(held.lane_us() + reply.lane_us());
-  AddWarning(reply.warning(), *held.mutable_answer());
+  AddWarning(reply.warning(), *held.mutable_answer()->mutable_warning());
   const ProductView* product = ProductOf(order);
   if (!reply.has_answer() || product == nullptr) return AnswerAsHeld(now, order, v1::Explanation::PLACEMENT);
   ++handoff_answers_;

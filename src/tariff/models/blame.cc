@@ -1,13 +1,11 @@
 #include "tariff/models/blame.h"
 
-#include <sys/socket.h>
-#include <sys/un.h>
-
-#include <cerrno>
+#include <algorithm>
+#include <optional>
 #include <thread>
 
-#include "absl/strings/str_cat.h"
-#include "tariff/disk/descriptor.h"
+#include "absl/cleanup/cleanup.h"
+#include "absl/functional/function_ref.h"
 #include "tariff/models/made_up.h"
 #include "tariff/net/loop.h"
 
@@ -16,58 +14,87 @@ namespace {
 
 // The first may land in a batch with a bad request's call that was already on its way.
 constexpr int kRetriesAtAServer = 3;
-constexpr Duration kLongestWait = FromMillis(250);
+constexpr Duration kLongestWait = 2 * RetryLease::kLongest;
 constexpr Duration kWaitStep = FromMillis(1);
+// The lease is taken only once it has been free for so many steps. So first calls, which wait for one, go
+// before first retries, and those before the calls that only prove a request bad.
+constexpr int kStepsBeforeARetry = 2;
+constexpr int kStepsBeforeAProof = 4;
 
-// The calls of a failed batch would be retried together, and be batched again. So the lanes of all hosts that
-// share a server retry in turn. Their lock is an abstract socket's name, which has the same reach as a
-// loopback address, and is freed if its holder dies.
-sockaddr_un LockOf(const std::string& server) {
-  sockaddr_un address{.sun_family = AF_UNIX, .sun_path = {}};
-  absl::StrCat("tariff-retry ", server).copy(address.sun_path + 1, sizeof(address.sun_path) - 1);
-  return address;
-}
+// One slice's further runs. At a server, each has the lease and one of the host's turns.
+class Retries {
+ public:
+  Retries(const ScorerSpec& spec, ServerTurns& turns, Slice& slice, Duration last_run)
+      : spec_(spec), turns_(turns), slice_(slice), last_run_(last_run), lease_(spec.server) {}
 
-bool AwaitLock(const Descriptor& lock, const std::string& server, Time until) {
-  const sockaddr_un address = LockOf(server);
-  while (bind(lock.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 &&
-         errno == EADDRINUSE) {
-    if (Now() >= until) return false;
-    std::this_thread::sleep_for(kWaitStep);
+  // Nothing if its turn did not come in time.
+  std::optional<absl::Status> Run(absl::FunctionRef<absl::Status()> run) {
+    if (Now() >= slice_.due) return std::nullopt;
+    if (spec_.server.empty()) return run();
+    const Time asked = Now();
+    const bool has_turn = AwaitTurn(std::min(slice_.due, asked + kLongestWait));
+    const Time began = Now();
+    slice_.waited += began - asked;
+    if (!has_turn) return std::nullopt;
+    const absl::Cleanup end = [&] {
+      last_run_ = Now() - began;
+      turns_.End(spec_.server);
+    };
+    return run();
   }
-  return true;
-}
+
+  void GiveWay() {
+    lease_.Release();
+    steps_left_ = steps_ = kStepsBeforeAProof;
+  }
+
+ private:
+  bool AwaitTurn(Time until) {
+    for (; Now() < until; std::this_thread::sleep_for(kWaitStep)) {
+      if (steps_left_ > 0) steps_left_ = RetryLease::IsHeld(spec_.server, Now()) ? steps_ : steps_left_ - 1;
+      if (steps_left_ > 0) continue;
+      if (!lease_.Hold(Now(), 2 * last_run_ + RetryLease::kTick)) {
+        steps_left_ = steps_;
+      } else if (turns_.Take(spec_.server, spec_.server_calls)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  const ScorerSpec& spec_;
+  ServerTurns& turns_;
+  Slice& slice_;
+  Duration last_run_;
+  RetryLease lease_;
+  int steps_ = kStepsBeforeARetry;
+  int steps_left_ = steps_;
+};
 
 absl::Status ModelsFault(const absl::Status& failure) { return absl::InternalError(failure.message()); }
 
 }  // namespace
 
-bool RetriesUnderWay(const std::string& server) {
-  const Descriptor asking(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const sockaddr_un address = LockOf(server);
-  return connect(asking.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
-}
-
-absl::Status RetryOrBlame(const Checked& model, const Rows& rows, const absl::Status& failure, Slice& slice) {
+absl::Status RetryOrBlame(const Checked& model, const Rows& rows, const absl::Status& failure, Duration took,
+                          ServerTurns& turns, Slice& slice) {
   const Mapping& mapping = model.mapping;
-  const std::string& server = mapping.spec().server;
-  const Descriptor lock(server.empty() ? -1 : socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const Time asked = Now();
-  const bool in_turn = server.empty() || AwaitLock(lock, server, std::min(slice.due, asked + kLongestWait));
-  slice.waited += Now() - asked;
-
+  Retries retries(mapping.spec(), turns, slice, took);
   bool same_text = true;
-  for (int retry = 0; retry < (server.empty() ? 1 : kRetriesAtAServer); ++retry) {
-    if (Now() >= slice.due) return ModelsFault(failure);
-    absl::Status again = mapping.Score({&rows, 1}, slice.due);
-    if (again.ok() || absl::IsUnavailable(again)) return again;
-    if (!in_turn) return ModelsFault(again);
+  for (int retry = 0; retry < (mapping.spec().server.empty() ? 1 : kRetriesAtAServer); ++retry) {
+    const auto again = retries.Run([&] { return mapping.Score({&rows, 1}, slice.due); });
+    if (!again) return ModelsFault(failure);
+    if (again->ok() || absl::IsUnavailable(*again)) return *again;
     same_text = same_text && again == failure;
+    if (retry > 0) continue;
+    retries.GiveWay();
     // A cold model has taken no made-up items, so its code has to do.
-    if (retry > 0 || (!model.warm() && absl::IsInvalidArgument(again))) continue;
+    if (!model.warm() && absl::IsInvalidArgument(*again)) continue;
     const MadeUp control(mapping, static_cast<int>(rows.positions.size()),
                          model.warm() ? std::span<const int>() : rows.feed->widths);
-    if (!control.Score(slice.due).ok()) return ModelsFault(again);
+    const auto passes = [&] {
+      return retries.Run([&] { return control.Score(slice.due).status(); }) == absl::OkStatus();
+    };
+    if (!passes() && (mapping.spec().server.empty() || !passes())) return ModelsFault(*again);
   }
   // A text that varies may quote whatever else was in the server's batch.
   return absl::InvalidArgumentError(same_text ? failure.message() : "the model fails on its values");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tariff/host/ranker.h"
+#include "tariff/models/turns.h"
 #include "tariff/models/warm_up.h"
 
 namespace tariff::models {
@@ -11,9 +12,8 @@ namespace tariff::models {
 //
 // Returns OK if the rows have now been scored. Returns InvalidArgument, with a text for their caller, if they
 // go on failing while made-up items pass. Any other error is the model's.
-absl::Status RetryOrBlame(const Checked& model, const Rows& rows, const absl::Status& failure, Slice& slice);
-
-// Whether any host's lane is doing that at the server. Another call must wait, or it may join the batch.
-bool RetriesUnderWay(const std::string& server);
+// The failed run `took` so long, and its turn has ended.
+absl::Status RetryOrBlame(const Checked& model, const Rows& rows, const absl::Status& failure, Duration took,
+                          ServerTurns& turns, Slice& slice);
 
 }  // namespace tariff::models

@@ -8,7 +8,7 @@
 namespace tariff::models {
 namespace {
 
-constexpr size_t kMostContextBytes = 128 << 20;
+constexpr size_t kMostAddedBytes = 128 << 20;
 
 template <class... Parts>
 absl::Status Invalid(const Parts&... parts) {
@@ -40,15 +40,19 @@ std::optional<Input> ReadAs(Input input, size_t axis, bool per_item) {
   return input;
 }
 
-size_t ContextBytes(std::span<const Rows> rows) {
+// What a run's tensors hold beyond what its requests sent: the context for each item, and `padding` rows.
+size_t AddedBytes(std::span<const Rows> rows, size_t padding) {
   size_t bytes = 0;
-  for (const Rows& part : rows) {
-    for (size_t index = 0; index < part.feed->inputs.size(); ++index) {
-      const Input& input = *part.feed->inputs[index];
-      const Element type = input.port.type;
+  const Feed& first = *rows.front().feed;
+  for (size_t index = 0; index < first.inputs.size(); ++index) {
+    if (!first.inputs[index]->per_item) continue;
+    const Element type = first.inputs[index]->port.type;
+    const size_t value_bytes = IsNumber(type) ? SizeOf(type) : sizeof(std::string);
+    bytes += padding * first.widths[index] * value_bytes;
+    for (const Rows& part : rows) {
       for (const Column& column : part.feed->columns[index]) {
-        if (!column.shared || !input.per_item) continue;
-        size_t each = column.width * (IsNumber(type) ? SizeOf(type) : sizeof(std::string));
+        if (!column.shared) continue;
+        size_t each = column.width * value_bytes;
         for (const std::string& text : column.values->strings()) each += text.size();
         bytes += each * part.positions.size();
       }
@@ -186,6 +190,11 @@ absl::StatusOr<Feed> Mapping::FindFeed(const v1::RankRequest& request, v1::Candi
   return feed;
 }
 
+bool Mapping::TakesAllOf(const Mapping& other) const {
+  return model_->signature().inputs == other.model_->signature().inputs &&
+         (takes_empty_lists_ || !other.takes_empty_lists_);
+}
+
 bool Mapping::Joins(const Feed& first, const Feed& second) const {
   return !whole() && axis_ == 0 && std::ranges::all_of(first.inputs, &Input::per_item) &&
          first.inputs == second.inputs && first.widths == second.widths;
@@ -243,9 +252,9 @@ Tensor Mapping::Fill(size_t index, std::span<const Rows> rows, int items) const 
 }
 
 absl::Status Mapping::Run(std::span<const Rows> rows, int items, Time due) const {
-  if (const size_t bytes = ContextBytes(rows); bytes > kMostContextBytes) {
-    return Invalid("the context would take ", bytes,
-                   " bytes when it is repeated for each item, and the limit is ", kMostContextBytes);
+  if (const size_t bytes = AddedBytes(rows, std::max(fixed_items_ - items, 0)); bytes > kMostAddedBytes) {
+    return Invalid("the context, repeated for each item, and any padding would take ", bytes,
+                   " bytes, and the limit is ", kMostAddedBytes);
   }
   items = std::max(items, fixed_items_);
   std::vector<Tensor> tensors;

@@ -80,6 +80,8 @@ class Mapping {
 
   // As FindColumn, for all inputs.
   absl::StatusOr<Feed> FindFeed(const v1::RankRequest& request, v1::Candidates& candidates) const;
+  // Whether it is sure to fit every request that `other` fits, if both have the same features.
+  bool TakesAllOf(const Mapping& other) const;
   // Whether the two may share a run.
   bool Joins(const Feed& first, const Feed& second) const;
   // Scores rows whose feeds all join, in as few runs as it can. For any thread.

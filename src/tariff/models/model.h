@@ -45,6 +45,11 @@ class Model {
   virtual bool Outdated() { return false; }
   // Whether this version can still run, though its source offers another or none. It may block.
   virtual bool Remains() { return true; }
+  // The same version, to be checked anew after it has ceased to run. Null if its source does not offer it
+  // now. It may block.
+  virtual std::unique_ptr<Model> Reopen() { return nullptr; }
+  // Empty if the server has no versions.
+  virtual std::string Version() { return ""; }
 };
 
 // Where the versions of one model come from. Its calls may block, and come one at a time.

@@ -11,6 +11,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/host/most_items.h"
+#include "tariff/mesh/warning.h"
 #include "tariff/models/blame.h"
 #include "tariff/net/loop.h"
 
@@ -32,8 +33,9 @@ class ModelRanking final : public Ranking {
         candidates_(request.candidates()),
         answer_items_(request.answer_items() > 0 ? request.answer_items()
                                                  : AnswerItems(stock, catalog.product())),
-        warning_(UnreadCandidates(catalog, candidates_.ids_size())),
-        scorers_(catalog.scorer_count()) {}
+        scorers_(catalog.scorer_count()) {
+    Warn(UnreadCandidates(catalog, candidates_.ids_size()));
+  }
 
   // A feature that only a deeper scorer misses costs that depth, and not the request. Otherwise a model that
   // is rolled out before its callers would fail them all. With `top_level`, the bare names are its product's.
@@ -43,15 +45,15 @@ class ModelRanking final : public Ranking {
       auto found = stock.scorers.find(absl::StrCat(catalog_.product(), "/", name));
       if (found == stock.scorers.end() && top_level) found = stock.scorers.find(name);
       if (found == stock.scorers.end() || (catalog_.Using(index) & catalog_.enabled()) == 0) continue;
-      Bound& scorer = scorers_[index] = BindTo(found->second.served, request);
+      const Shelf::Versions& versions = found->second;
+      Bound& scorer = scorers_[index] = BindTo(versions.front(), request);
       if (scorer.feed.ok()) continue;
-      warning_ = absl::StrCat("for the scorer ", name, ", ", scorer.feed.status().message());
-      if (found->second.earlier) scorer = BindTo(found->second.earlier, request);
-      if (scorer.feed.ok()) {
-        warning_ += ", so its earlier model serves";
-      } else if (Has(catalog_.Using(index), kBaseline)) {
-        return absl::InvalidArgumentError(warning_);
-      }
+      const std::string misfit = absl::StrCat("for the scorer ", name, ", ", scorer.feed.status().message());
+      for (size_t earlier = 1; earlier < versions.size() && !scorer.feed.ok(); ++earlier)
+        scorer = BindTo(versions[earlier], request);
+      if (!scorer.feed.ok() && Has(catalog_.Using(index), kBaseline))
+        return absl::InvalidArgumentError(misfit);
+      Warn(scorer.feed.ok() ? misfit + ", so its earlier model serves" : misfit);
     }
     return absl::OkStatus();
   }
@@ -143,7 +145,9 @@ class ModelRanking final : public Ranking {
 
   std::string Warning() override {
     const std::lock_guard lock(mutex_);
-    return absl::StrCat(left_out_, left_out_.empty() || warning_.empty() ? "" : "; ", warning_);
+    std::string all = left_out_;
+    AddWarning(warning_, all);
+    return all;
   }
 
   // For lanes. Otherwise a caller could not tell why it got the depth before.
@@ -181,18 +185,20 @@ class ModelRanking final : public Ranking {
     return bound;
   }
 
-  void Warn(std::string warning) {
+  void Warn(const std::string& warning) {
     const std::lock_guard lock(mutex_);
-    warning_ = std::move(warning);
+    AddWarning(warning, warning_);
   }
 
   // In the depth's first so many stages.
   void NoteNans(const Depth& depth, size_t stages) {
+    left_out_.clear();
     for (size_t stage = 0; stage < stages; ++stage) {
       const auto scores = Front(stages_[stage], depth.stages[stage].items);
       if (const auto lost = std::ranges::count_if(scores, [](Exact score) { return std::isnan(score); })) {
-        left_out_ = absl::StrCat(NameOf(stages_[stage]), " scored ", lost, " of ", scores.size(),
-                                 " items as NaN, so they are left out");
+        AddWarning(absl::StrCat(NameOf(stages_[stage]), " scored ", lost, " of ", scores.size(),
+                                " items as NaN, so they are left out"),
+                   left_out_);
       }
     }
   }
@@ -243,9 +249,31 @@ struct Group {
   std::vector<Slice*> slices{};
 };
 
-void Score(const Group& group) {
+// Without a turn, the slices are offered again.
+bool TakeTurn(const Group& group, ServerTurns& turns) {
+  const ScorerSpec& spec = group.model->mapping.spec();
+  const Time asked = Now();
+  bool has_turn = turns.Take(spec.server, spec.server_calls);
+  if (has_turn && RetryLease::IsHeld(spec.server, Now())) {
+    turns.End(spec.server);
+    has_turn = false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  group.slices.front()->waited = Now() - asked;
+  for (Slice* slice : group.slices) slice->deferred = !has_turn;
+  return has_turn;
+}
+
+void Score(const Group& group, ServerTurns& turns) {
+  const std::string& server = group.model->mapping.spec().server;
+  if (!server.empty() && !TakeTurn(group, turns)) return;
+  absl::Cleanup end_turn = [&] {
+    if (!server.empty()) turns.End(server);
+  };
+  const Time began = Now();
   const Time due = std::ranges::max(group.slices, {}, &Slice::due)->due;
   const absl::Status scored = group.model->mapping.Score(group.rows, due);
+  std::move(end_turn).Invoke();
   group.model->looks_unrun = 0;
   const bool was_silent = group.model->silent.exchange(absl::IsUnavailable(scored));
   if (scored.ok()) return;
@@ -259,25 +287,9 @@ void Score(const Group& group) {
   // Nobody can tell whose items failed the run. The host then tries each request alone.
   if (group.rows.size() > 1) throw std::runtime_error(std::string(scored.message()));
   Slice& slice = *group.slices.front();
-  slice.status = RetryOrBlame(*group.model, group.rows.front(), scored, slice);
+  slice.status = RetryOrBlame(*group.model, group.rows.front(), scored, Now() - began, turns, slice);
   if (absl::IsInvalidArgument(slice.status))
     static_cast<ModelRanking&>(*slice.ranking).NoteRejection(slice.stage, slice.status);
-}
-
-void ScoreInTurn(const Group& group, ServerTurns& turns) {
-  const ScorerSpec& spec = group.model->mapping.spec();
-  const Time asked = Now();
-  bool has_turn = turns.Take(spec.server, spec.server_calls);
-  if (has_turn && RetriesUnderWay(spec.server)) {
-    turns.End(spec.server);
-    has_turn = false;
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
-  group.slices.front()->waited = Now() - asked;
-  for (Slice* slice : group.slices) slice->deferred = !has_turn;
-  if (!has_turn) return;
-  const absl::Cleanup end = [&] { turns.End(spec.server); };
-  Score(group);
 }
 
 }  // namespace
@@ -320,8 +332,7 @@ void ModelRanker::ScoreTogether(std::span<Slice> slices) {
     group->rows.push_back(rows);
     group->slices.push_back(&slice);
   }
-  for (const Group& group : groups)
-    group.model->mapping.spec().server.empty() ? Score(group) : ScoreInTurn(group, turns_);
+  for (const Group& group : groups) Score(group, turns_);
 }
 
 }  // namespace tariff::models

@@ -204,21 +204,29 @@ class ServedModel final : public Model {
 
   bool Remains() override {
     if (gone_) return false;
-    const std::string version = Version();
-    const auto metadata = AskMetadata(spec_, version);
+    const auto metadata = AskMetadata(spec_, Version());
     // One that is slow to answer may only be busy.
-    if (absl::IsDeadlineExceeded(metadata.status())) return true;
-    if (!metadata.ok() || SignatureOf(*metadata) != signature_ ||
-        !(metadata->versions().empty() || std::ranges::count(metadata->versions(), version) > 0)) {
-      gone_ = true;
-    }
+    if (!absl::IsDeadlineExceeded(metadata.status()) && !IsIn(metadata)) gone_ = true;
     return !gone_;
   }
 
- private:
-  std::string Version() {
+  std::unique_ptr<Model> Reopen() override {
+    const auto metadata = AskMetadata(spec_, Version());
+    if (!IsIn(metadata)) return nullptr;
+    auto again = std::make_unique<ServedModel>(spec_, *metadata, patience_);
+    again->version_ = Version();
+    return again;
+  }
+
+  std::string Version() override {
     const std::lock_guard lock(mutex_);
     return version_.value_or("");
+  }
+
+ private:
+  bool IsIn(const absl::StatusOr<inference::Metadata>& metadata) {
+    return metadata.ok() && SignatureOf(*metadata) == signature_ &&
+           (metadata->versions().empty() || std::ranges::count(metadata->versions(), Version()) > 0);
   }
 
   // Only a run that names no version shows that the server's choice has changed.

@@ -3,10 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
+#include <tuple>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/disk/files.h"
+#include "tariff/models/made_up.h"
 #include "tariff/net/loop.h"
 
 namespace tariff::models {
@@ -21,7 +24,7 @@ constexpr int kMostLooksARetry = 10;
 constexpr int kRestsALoad = 50;
 // Sooner than a host's pace turns stale.
 constexpr int kLooksUnrun = 8;
-// After requests have fitted only the new file for this long.
+// After requests have needed only other versions for this long.
 constexpr Duration kEarlierKept = std::chrono::hours(1);
 
 std::string Subject(const std::string& name, const ScorerSpec& spec) {
@@ -29,15 +32,16 @@ std::string Subject(const std::string& name, const ScorerSpec& spec) {
                       spec.server, ")");
 }
 
-// Made-up items may lie outside what a model is for, so these count only against one that did better.
-absl::Status CheckNoWorse(const Checked& next, const Checked& served) {
-  if (served.gave_numbers && next.warm() && !next.gave_numbers)
-    return absl::FailedPreconditionError("it scores every made-up item as NaN");
-  if (served.warm() && !next.warm() && served.mapping.spec() == next.mapping.spec()) {
-    return absl::FailedPreconditionError(
-        "it fails on made-up items; if it takes only some values, state a sample");
+// A cold model may have failed only because the width of its made-up items was a guess.
+bool RunsAtWidthsOf(const Mapping& next, const Mapping& earlier) {
+  std::vector<int> widths;
+  widths.reserve(next.inputs().size());
+  for (const Input& input : next.inputs()) {
+    const auto same = std::ranges::find(earlier.inputs(), input.features, &Input::features);
+    widths.push_back(static_cast<int>(same != earlier.inputs().end() ? same->width : input.width));
   }
-  return absl::OkStatus();
+  const auto scores = MadeUp(next, next.run_items().value_or(kTellingItems), widths).Score();
+  return scores.ok() && !std::ranges::all_of(*scores, [](Exact score) { return std::isnan(score); });
 }
 
 void RetimeIfUnrun(const Shelf::Version& version) {
@@ -48,6 +52,44 @@ void RetimeIfUnrun(const Shelf::Version& version) {
 }
 
 }  // namespace
+
+void Shelf::Backoff::OnFailure(int64_t look) { retry_at = look + std::min(++failures, kMostLooksARetry); }
+
+bool Shelf::Slot::Serves() const { return !kept.empty() && !kept.front().rests; }
+
+Shelf::Grade Shelf::GradeOf(const Checked& checked) {
+  if (!checked.warm()) return Grade::kCold;
+  return checked.gave_numbers ? Grade::kSound : Grade::kOnlyNans;
+}
+
+// Made-up items may lie outside what a model is for, so they count only against one that did better.
+absl::Status Shelf::CheckNoWorse(const Checked& next, const Slot& slot) {
+  const Grade grade = GradeOf(next);
+  const auto excused = slot.excused.find(next.mapping.model().Version());
+  if (slot.kept.empty() || grade >= GradeOf(*slot.kept.front().version) ||
+      (excused != slot.excused.end() && grade >= excused->second) ||
+      (!next.warm() && RunsAtWidthsOf(next.mapping, slot.kept.front().version->mapping))) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      absl::StrCat(next.warm() ? "it scores every made-up item as NaN" : "it fails on made-up items",
+                   "; if it takes only some values, state a sample"));
+}
+
+void Shelf::DropUnneeded(std::vector<Kept>& kept) {
+  if (kept.empty()) return;
+  const auto used_at = [](const Kept& one) { return one.version->used_at.load(); };
+  const VersionPtr newest = kept.front().version;
+  const Time last_use = used_at(std::ranges::max(kept, {}, used_at));
+  std::erase_if(kept, [&](const Kept& one) {
+    return one.version != newest &&
+           (one.version->mapping.spec() != newest->mapping.spec() ||
+            newest->mapping.TakesAllOf(one.version->mapping) ||
+            last_use > std::max(used_at(one), one.version->passed_at) + kEarlierKept);
+  });
+  if (kept.size() > kMostVersions)
+    kept.erase(std::ranges::min_element(kept.begin() + 1, kept.end(), {}, used_at));
+}
 
 absl::StatusOr<std::string> Shelf::ReadManifest() const {
   return ReadFile(folder_ / kManifestName, kMostManifestBytes);
@@ -61,13 +103,13 @@ absl::Status Shelf::Start() {
   absl::Status missing;
   for (auto& [name, slot] : slots_) {
     absl::Status fault;
-    slot.retry_at = 0;
-    for (int looks = 0; looks < kLooksToLoad && fault.ok() && !slot.served; ++looks)
+    slot.loads.retry_at = 0;
+    for (int looks = 0; looks < kLooksToLoad && fault.ok() && !slot.Serves(); ++looks)
       fault = Update(name, slot);
-    if (slot.served) continue;
+    if (slot.Serves()) continue;
     const std::string cause =
         absl::StrCat(Subject(name, slot.spec), ": ", fault.ok() ? "it is changing" : fault.message());
-    const bool misfit = slot.failures >= kTriesOfAMisfit &&
+    const bool misfit = slot.loads.failures >= kTriesOfAMisfit &&
                         (absl::IsInvalidArgument(fault) || absl::IsFailedPrecondition(fault));
     if (slot.spec.server.empty() ? !fault.ok() : misfit) return {fault.code(), cause};
     missing.Update(absl::UnavailableError(cause));
@@ -85,10 +127,11 @@ void Shelf::Refresh() {
                     std::string(adopted.message()));
   }
   for (auto& [name, slot] : slots_) {
-    if (slot.earlier && slot.served->used_at.load() > slot.earlier->used_at.load() + kEarlierKept)
-      slot.earlier.reset();
+    DropUnneeded(slot.kept);
     UpdateAndLog(name, slot);
-    if (slot.served) RetimeIfUnrun(*slot.served);
+    for (const Kept& kept : slot.kept) {
+      if (!kept.rests) RetimeIfUnrun(*kept.version);
+    }
   }
   Publish();
   std::erase_if(versions_, [](const auto& version) { return version.use_count() == 1; });
@@ -96,17 +139,17 @@ void Shelf::Refresh() {
 
 void Shelf::HeedAlarms() {
   for (auto& [name, slot] : slots_) {
-    if (slot.served && !slot.spec.server.empty() && slot.served->mapping.model().TakeAlarm())
-      UpdateAndLog(name, slot);
+    const auto alarms = [](const Kept& kept) { return kept.version->mapping.model().TakeAlarm(); };
+    if (!slot.spec.server.empty() && std::ranges::count_if(slot.kept, alarms) > 0) UpdateAndLog(name, slot);
   }
 }
 
 void Shelf::UpdateAndLog(const std::string& name, Slot& slot) {
   const absl::Status fault = Update(name, slot);
   // A retry's text may differ by as little as the name of a temporary folder.
-  if (fault.ok() || (slot.failures > 1 && !slot.complaint.empty())) return;
+  if (fault.ok() || (slot.loads.failures > 1 && !slot.complaint.empty())) return;
   const std::string complaint =
-      absl::StrCat(fault.message(), "; ", slot.served ? "its earlier model stays" : "it gets no work");
+      absl::StrCat(fault.message(), "; ", slot.Serves() ? "its earlier model stays" : "it gets no work");
   if (std::exchange(slot.complaint, complaint) != complaint)
     spdlog::error("{}: {}", Subject(name, slot.spec), complaint);
 }
@@ -122,6 +165,7 @@ absl::Status Shelf::Adopt(const std::string& manifest_text) {
     if (!spec.file.empty()) spec.file = folder_ / spec.file;
     Slot& slot = slots_[name];
     if (slot.spec == spec) continue;
+    if (slot.spec.server != spec.server || slot.spec.model != spec.model) slot.excused.clear();
     slot.spec = spec;
     slot.source = open_(spec);
     slot.seen = slot.loaded = std::nullopt;
@@ -130,28 +174,51 @@ absl::Status Shelf::Adopt(const std::string& manifest_text) {
 }
 
 absl::Status Shelf::Update(const std::string& name, Slot& slot) {
-  if (!slot.source.ok()) return slot.source.status();
-  const absl::StatusOr<std::string> stamp = (*slot.source)->Stamp();
+  const absl::StatusOr<std::string> stamp = slot.source.ok() ? (*slot.source)->Stamp() : slot.source.status();
   const std::optional<std::string> offered = stamp.ok() ? std::optional(*stamp) : std::nullopt;
   const bool changed = std::exchange(slot.seen, offered) != offered;
-  if (changed) slot.retry_at = slot.failures = 0;
-  if (slot.served) {
-    Model& model = slot.served->mapping.model();
-    if (offered && offered == slot.loaded && !model.Outdated()) return absl::OkStatus();
-    if (!model.Remains()) {
-      slot.served.reset();
-      slot.complaint.clear();
-      Publish();
-    }
+  const auto up_to_date = [&] {
+    return offered && offered == slot.loaded && slot.Serves() &&
+           !slot.kept.front().version->mapping.model().Outdated();
+  };
+  if (changed) slot.loads = {};
+  for (Kept& kept : slot.kept) {
+    if (changed) kept.checks = {};
+    if (&kept != &slot.kept.front() || !up_to_date()) RestOrWake(name, slot, kept);
   }
-  if (!stamp.ok() || (changed && slot.spec.server.empty()) || looks_ < slot.retry_at) return stamp.status();
+  if (!stamp.ok() || up_to_date() || (changed && slot.spec.server.empty()) || looks_ < slot.loads.retry_at)
+    return stamp.status();
   const Time began = Now();
   absl::Status loaded = Load(name, slot);
-  slot.failures = loaded.ok() ? 0 : slot.failures + 1;
   // Loads are not metered, and a large file's is long.
   const int64_t rest = slot.spec.server.empty() ? (Now() - began) * kRestsALoad / kLookPeriod : 0;
-  if (!loaded.ok()) slot.retry_at = looks_ + std::min(slot.failures, kMostLooksARetry) + rest;
+  if (loaded.ok()) {
+    slot.loads = {};
+  } else {
+    slot.loads.OnFailure(looks_ + rest);
+  }
   return loaded;
+}
+
+void Shelf::RestOrWake(const std::string& name, Slot& slot, Kept& kept) {
+  const VersionPtr before = kept.version;
+  const Mapping& mapping = before->mapping;
+  if (!kept.rests && !mapping.model().Remains()) {
+    kept.rests = true;
+    slot.complaint.clear();
+    Publish();
+  }
+  if (!kept.rests || looks_ < kept.checks.retry_at) return;
+  kept.checks.OnFailure(looks_);
+  const std::shared_ptr<Model> again = mapping.model().Reopen();
+  if (!again) return;
+  absl::StatusOr<Checked> checked = WarmUp(mapping.spec(), again);
+  if (!checked.ok() || GradeOf(*checked) < GradeOf(*before)) return;
+  kept = {versions_.emplace_back(std::make_shared<const Version>(*std::move(checked)))};
+  kept.version->used_at = before->used_at.load();
+  slot.complaint.clear();
+  Publish();
+  spdlog::info("{} has passed its checks again", Subject(name, mapping.spec()));
 }
 
 absl::Status Shelf::Load(const std::string& name, Slot& slot) {
@@ -167,22 +234,17 @@ absl::Status Shelf::Load(const std::string& name, Slot& slot) {
   if (!checked.ok()) return checked.status();
   // The version that answered may be newer than the metadata by which it was checked.
   if (!is_file && source.Stamp().value_or("") != slot.seen) return absl::OkStatus();
-  if (absl::Status compared = slot.served ? CheckNoWorse(*checked, *slot.served) : absl::OkStatus();
-      !compared.ok())
-    return compared;
+  if (absl::Status compared = CheckNoWorse(*checked, slot); !compared.ok()) return compared;
   Serve(name, slot, *std::move(checked));
   return absl::OkStatus();
 }
 
 void Shelf::Serve(const std::string& name, Slot& slot, Checked checked) {
   const VersionPtr next = versions_.emplace_back(std::make_shared<const Version>(std::move(checked)));
-  const VersionPtr before = std::exchange(slot.served, next);
-  const auto takes_others = [&](const VersionPtr& version) {
-    return version && slot.spec.server.empty() && version->mapping.spec() == slot.spec &&
-           version->mapping.model().signature().inputs != next->mapping.model().signature().inputs;
-  };
-  if (!takes_others(slot.earlier)) slot.earlier.reset();
-  if (takes_others(before) && (!slot.earlier || before->used_at.load() != kLongAgo)) slot.earlier = before;
+  if (!slot.spec.server.empty() && GradeOf(*next) < Grade::kSound)
+    slot.excused[next->mapping.model().Version()] = GradeOf(*next);
+  slot.kept.insert(slot.kept.begin(), Kept{next});
+  DropUnneeded(slot.kept);
   slot.loaded = slot.seen;
   slot.complaint.clear();
   Publish();
@@ -192,14 +254,16 @@ void Shelf::Serve(const std::string& name, Slot& slot, Checked checked) {
   } else {
     spdlog::warn("{} is loaded but cold, since an input of any width has no sample", subject);
   }
-  if (slot.earlier)
+  if (slot.kept.size() > 1)
     spdlog::warn("{} has other inputs, so its earlier model stays for requests that fit only that", subject);
 }
 
 void Shelf::Publish() {
   Stock next{answer_items_, {}, products_answer_items_};
   for (const auto& [name, slot] : slots_) {
-    if (slot.served) next.scorers[name] = {slot.served, slot.earlier};
+    for (const Kept& kept : slot.kept) {
+      if (slot.Serves() && !kept.rests) next.scorers[name].push_back(kept.version);
+    }
   }
   const std::lock_guard lock(mutex_);
   if (next == *stock_) return;

@@ -8,17 +8,23 @@
 #include <mutex>
 
 #include "tariff/models/warm_up.h"
+#include "tariff/net/loop.h"
 
 namespace tariff::models {
 
 // The models of one folder, kept up to date. A version is served only once it has stopped changing, fits its
-// spec and is warm. Until then the one before it stays, if that can still run. A file is loaded only under
-// the manifest that lay beside it. A load that fails is tried again, ever more seldom.
+// spec and is warm. A file is loaded only under the manifest that lay beside it. A load that fails is tried
+// again, ever more seldom.
+//
+// A version that has passed goes only once a later one has passed, and either no request needs it or the spec
+// has changed. No fault ends it: one that cannot run only rests, until it passes again. And whatever the
+// spec, the next must be no worse than the newest that is kept.
 class Shelf {
  public:
   struct Version : Checked {
     explicit Version(Checked checked) : Checked(std::move(checked)) {}
 
+    const Time passed_at = Now();
     // When a request last fitted it.
     mutable std::atomic<Time> used_at = kLongAgo;
     // Its last run was not answered.
@@ -28,16 +34,11 @@ class Shelf {
     mutable std::atomic<double> latest_item_us = item_us;
   };
   using VersionPtr = std::shared_ptr<const Version>;
-  struct Scorer {
-    VersionPtr served;
-    // The file that it replaced, if that took other inputs. Only requests show which of them fits.
-    VersionPtr earlier;
-
-    bool operator==(const Scorer&) const = default;
-  };
+  // The newest first, and never empty. Only requests show which of them fits.
+  using Versions = std::vector<VersionPtr>;
   struct Stock {
     int answer_items = 0;
-    std::map<std::string, Scorer, std::less<>> scorers;
+    std::map<std::string, Versions, std::less<>> scorers;
     std::map<std::string, int> products_answer_items{};
 
     bool operator==(const Stock&) const = default;
@@ -46,6 +47,8 @@ class Shelf {
 
   // A file must also stay the same for this long before it is loaded.
   static constexpr Duration kLookPeriod = FromMillis(500);
+  // Of one scorer. The one that has gone unused for the longest makes room.
+  static constexpr size_t kMostVersions = 4;
 
   // `open` gets specs whose files start with `folder`.
   Shelf(std::filesystem::path folder, Opener open) : folder_(std::move(folder)), open_(std::move(open)) {}
@@ -63,24 +66,48 @@ class Shelf {
   uint64_t revision() const { return revision_; }
 
  private:
-  // Its versions may be of an earlier spec.
-  struct Slot : Scorer {
-    ScorerSpec spec;
-    absl::StatusOr<std::unique_ptr<ModelSource>> source;
-    // The stamps at the last look, and of the version that is served.
-    std::optional<std::string> seen;
-    std::optional<std::string> loaded;
-    // The loads in a row that have failed on the stamp that was seen, and the look at which the next is due.
+  // The tries in a row that have failed, and the look at which the next is due.
+  struct Backoff {
     int failures = 0;
     int64_t retry_at = 0;
-    std::string complaint;
+
+    void OnFailure(int64_t look);
   };
+  struct Kept {
+    VersionPtr version;
+    bool rests = false;
+    Backoff checks{};
+  };
+  // How a version did on made-up items, worst first.
+  enum class Grade { kCold, kOnlyNans, kSound };
+  struct Slot {
+    ScorerSpec spec;
+    absl::StatusOr<std::unique_ptr<ModelSource>> source;
+    // The newest first. They may be of an earlier spec.
+    std::vector<Kept> kept;
+    // By name, a server's versions that have passed with a low grade, to which it may go back.
+    std::map<std::string, Grade> excused;
+    // The stamps at the last look, and of the newest version.
+    std::optional<std::string> seen;
+    std::optional<std::string> loaded;
+    // Of the stamp that was seen.
+    Backoff loads;
+    std::string complaint;
+
+    // Not while the newest rests, or the requests that fit only that would be malformed.
+    bool Serves() const;
+  };
+
+  static Grade GradeOf(const Checked& checked);
+  static absl::Status CheckNoWorse(const Checked& next, const Slot& slot);
+  static void DropUnneeded(std::vector<Kept>& kept);
 
   absl::StatusOr<std::string> ReadManifest() const;
   absl::Status Adopt(const std::string& manifest_text);
   // Not OK if they have found a fault.
   absl::Status Update(const std::string& name, Slot& slot);
   absl::Status Load(const std::string& name, Slot& slot);
+  void RestOrWake(const std::string& name, Slot& slot, Kept& kept);
   void UpdateAndLog(const std::string& name, Slot& slot);
   void Serve(const std::string& name, Slot& slot, Checked checked);
   void Publish();

@@ -70,6 +70,27 @@ The checker excuses only the longest stall and not their sum, so it counts those
 
 ## More slack at short deadlines
 
-At 50 ms the library hands a held baseline over 1.5 ms before its deadline, and a gateway keeps about 3 ms. One wait for a core is longer. We tried an eighth of the time, up to 10 ms, at both.
-In a simulation with a product of 40 ms, the share of the optimum fell from over 0.876 to 0.774, which fails `MixedDeadlines.*`. Hosts are told the same margin and plan that much less depth.
-It was not kept, and its effect on late answers was not measured. Still to try: the same slack without telling hosts, so that only the few answers that come within it lose depth.
+At 50 ms the library ended a request 1.5 ms before its deadline, and a gateway 3.3 ms before. To see what is needed, we timed a thread's wake-ups from short sleeps for 10 s, on one core of a
+virtual machine with Linux 7.3. The waits bunch just under 4 ms, which we take to be the kernel's tick.
+
+| busy processes on its core | late by over 1.5 ms | 3 ms | 4 ms | 8 ms |
+| --- | --- | --- | --- | --- |
+| none | 0.15% | 0.10% | 0.03% | none |
+| one | 3.5% | 2.3% | 0.13% | none |
+| two | 11% | 8.3% | 4.8% | 0.5% |
+
+So 3 ms buys little, and 4 covers one rival. All the rest is simulated.
+
+| the library keeps | outcome |
+| --- | --- |
+| an eighth, up to 10 ms, and hosts plan for as much again | A product of 40 ms fell from a share of 0.89 to 0.774. |
+| an eighth, up to 10 ms | Regions 80 to 90 ms away fell out of reach. `FullRegion.SeldomRefuses*` had 1,776 refusals for 2, and 18 other tests failed. |
+| the same, without telling the fleet | Not built. A full queue plans baselines to end at the last moment, so all of them would be thrown away. |
+| 4 ms, less where a long way leaves little | `FullRegion.SeldomRefuses*` failed by one refusal. Over 400 seeds it had 51, for 34. |
+| **4 ms, unless the way to room takes over half of the time** | That test had 47 over those seeds. The product of 40 ms fell from 0.898 to 0.878 beside a longer one, and from 0.922 to 0.906 alone (means of six seeds). |
+
+We had expected the way of a request's first attempt to be enough to go by. It is not: a crowded gateway sends requests on, so its stated way to room counts too.
+The slack also showed that [full queues were too long](bugs/a-full-queue-was-too-long-for-a-short-deadline.md).
+
+Two tests changed. `MixedDeadlines.*` holds a product to the share that it gets alone, so its figure fell by that 0.016. `WarmHosts.OfARegionThatReturnsCold*` compared two runs' loyalty on one seed,
+within 0.05. The difference has a mean of 0.00 and a deviation of 0.046 over 32 seeds, of which six failed. It is now the mean of eight seeds, within 0.04.

@@ -46,13 +46,37 @@ TEST(ScarceModel, MakesItsPoolDearerAndOtherWorkLeaves) {
   EXPECT_LT(strays, answers[false] / 50);
 }
 
-// Alone on these hosts, under a fleet's deadline of 40 ms, ads get 0.876.
+// Alone on these hosts, under a fleet's deadline of 40 ms, ads got 0.876 with a slack of 1.5 ms. The
+// library's 4 ms cost them 0.016 there.
 TEST(MixedDeadlines, CostAShortProductNeitherAnswersNorWorth) {
   Trial trial(
       FeedAndAds(8s, absl::StrCat(kFewHoldAds, "regions.east = { hosts = { both = 5 }, rate = 1000 }")));
   trial.FinishAndCheck();
   EXPECT_EQ(trial.Unanswered(), 0);
-  EXPECT_GT(trial.Figure("share_of_optimum"), 0.876);
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.876 - 0.016);
+}
+
+TEST(IdleProduct, IsServedOnceItsRequestsComeThoughAnothersBaselinesNearlyFillTheCap) {
+  const Scenario scenario = Script(9s, R"(
+      fleet_budget = 0.2
+      products.feed = { salt = 1 }
+      products.ads = { salt = 2 }
+      surfaces.home = { product = "feed", share = 0.98, value_median = 1, value_sigma = 0.9 }
+      surfaces.ads = { product = "ads", share = 0.02, value_median = 1, value_sigma = 0.9 }
+      classes.one = { lanes = 1, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["feed"] }
+      classes.two = { lanes = 1, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["ads"] }
+      regions.east = { hosts = { one = 8, two = 2 }, rate = 450 })");
+  sim::Options options;
+  options.traffic = [&](int region, int shard, int shards) {
+    return [&, traffic = std::make_shared<Traffic>(scenario, region, shard, shards)] {
+      std::optional<Request> next = traffic->Next();
+      while (next && next->due < 5s && scenario.surfaces[next->surface].name == "ads") next = traffic->Next();
+      return next;
+    };
+  };
+  Trial trial(scenario, options);
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(6s), 0);
 }
 
 TEST(MixedProducts, NeverShareACall) {

@@ -51,5 +51,17 @@ TEST(MissedCut, LeavesTheOthersRoomForThatRegionsUsersWithoutAPlanner) {
   EXPECT_EQ(trial.Unanswered(11s), 0);
 }
 
+// West is out of the others' reach, and its baselines take half of its one host.
+TEST(MissedCut, IsNotMadeUpForFromASmallRegionsBaselines) {
+  Reshaping trial(Script(13s, R"(
+      regions.east = { hosts = { gen2 = 10 }, rate = 400, rtt_ms = { west = 200, north = 30 } }
+      regions.west = { hosts = { gen2 = 1 }, rate = 150, rtt_ms = { north = 200 } }
+      regions.north = { hosts = { gen2 = 7 }, rate = 150 })",
+                         std::string(kNorthCutOff) + R"({ at_s = 5, do = "budget", value = 0.55 })"));
+  trial.run().Finish();
+  EXPECT_LT(trial.Sum(8s, 13s, kWest).refused, 10);
+  EXPECT_LE(trial.Lanes(8s, 13s, kEast) + trial.Lanes(8s, 13s, kWest), 1.05 * (0.55 * 18 - 0.9 * 7));
+}
+
 }  // namespace
 }  // namespace tariff::lab

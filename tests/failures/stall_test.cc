@@ -113,6 +113,25 @@ constexpr std::string_view kManyGateways = R"(
 INSTANTIATE_TEST_SUITE_P(, Stalls, ::testing::Values(kOneRegion, kThreeRegions, kManyGateways),
                          [](const auto& fleet) { return std::to_string(fleet.index); });
 
+// No host answers, so the library's own timer ends the requests, just when its thread waits for a core.
+TEST(StalledCaller, IsNotLateAtAShortDeadlineAfterOneWaitForACore) {
+  Trial trial(Script(3400ms, "deadline_ms = 50\nregions.east = { hosts = { gen2 = 12 }, rate = 2000 }",
+                     R"({ at_s = 3, do = "pause", role = "router" })"),
+              {{.noise = {.stalls_per_second = 0}}});
+  const auto callers = trial.run().fleet().MachinesOf(Kind::kUsers);
+  trial.run().RunUntil(3045ms);
+  for (const sim::Machine* caller : callers) trial.engine().Pause(caller->id());
+  trial.run().RunUntil(3048500us);
+  for (const sim::Machine* caller : callers) trial.engine().Resume(caller->id());
+  trial.run().Finish();
+  int ended = 0;
+  for (const RecordRow& row : trial.records()) {
+    ended += row.received >= 3045ms && row.received < 3049ms ? 1 : 0;
+    EXPECT_LE(row.received - row.request.due, 50ms);
+  }
+  EXPECT_GT(ended, 3);
+}
+
 // Only the count is expected to fail: too few of the requests under way have their baseline by the pause.
 TEST(KnownBugOfHandOver, ABaselineWhoseFinalAnswerNeverComesLeavesRoomForAFreezeOfTheCaller) {
   Trial trial(Script(4s, "regions.east = { hosts = { gen2 = 12 }, rate = 600 }",

@@ -127,7 +127,7 @@ sim::Options GivingTheFlood(Duration time) {
 
 // The regions are out of each other's reach, and their sound baselines take a third of the budget. The
 // flood's would take all of it twice over, on the hardware where they cost least.
-std::unique_ptr<Trial> FloodEast(sim::Options options, bool flood_alone = false) {
+std::unique_ptr<Reshaping> FloodEast(sim::Options options, bool flood_alone = false) {
   const Scenario scenario = Script(16s, R"(
       fleet_budget = 0.3
       surfaces.feed = { share = 0.06, value_median = 1, value_sigma = 0.9 }
@@ -142,7 +142,7 @@ std::unique_ptr<Trial> FloodEast(sim::Options options, bool flood_alone = false)
       return next;
     };
   };
-  auto trial = std::make_unique<Trial>(scenario, options);
+  auto trial = std::make_unique<Reshaping>(scenario, options);
   trial->run().Finish();
   return trial;
 }
@@ -166,8 +166,13 @@ TEST(UnrunRequests, ThatTheRankerRejectsTakeNoOtherRegionsBudget) {
   EXPECT_EQ(RefusedFarFromAFlood(RejectingTheFlood()), 0);
 }
 
+TEST(UnrunRequests, ThatTheRankerRejectsLeaveLittleOfACapIdle) {
+  const std::unique_ptr<Reshaping> trial = FloodEast(RejectingTheFlood());
+  EXPECT_GT(trial->Lanes(10s, 16s), 0.8 * 3);
+}
+
 TEST(UnrunRequests, ThatTheRankerFailsBenchNoHostAndTakeNoOtherRegionsBudget) {
-  const std::unique_ptr<Trial> trial = FloodEast(RejectingTheFlood(absl::InternalError("failed")));
+  const std::unique_ptr<Reshaping> trial = FloodEast(RejectingTheFlood(absl::InternalError("failed")));
   EXPECT_EQ(trial->Sum(8s, 16s, kWest).refused, 0);
   const auto sound_and_refused = [](const RecordRow& row) {
     return row.request.surface != kFlood && row.outcome != RecordRow::Outcome::kAnswered;
@@ -199,6 +204,37 @@ TEST(UnrunRequests, BeyondTheirShareTakeNoOtherRegionsBudget) {
   EXPECT_EQ(RefusedFarFromAFlood(WithFirstPolicy(
                 [](wire::Policy& policy) { (*policy.mutable_shares())["surface/flood"] = 0.1; })),
             0);
+}
+
+// Each product has its own hosts. The feed's baselines take a third of the cap, and the flood's would take
+// over all.
+int64_t RefusedBesideAFloodedProduct(const sim::Options& options, double value = 1) {
+  Trial trial(Script(10s, absl::StrCat(R"(
+      fleet_budget = 0.3
+      products.feed = { salt = 1 }
+      products.ads = { salt = 2 }
+      surfaces.feed = { product = "feed", share = 0.12, value_median = 1, value_sigma = 0.9 }
+      surfaces.flood = { product = "ads", share = 0.88, value_sigma = 0.9, value_median = )",
+                                       value, R"( }
+      classes.one = { lanes = 4, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["feed"] }
+      classes.two = { lanes = 4, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["ads"] }
+      regions.east = { hosts = { one = 1, two = 2 }, rate = 2500 })")),
+              options);
+  trial.run().Finish();
+  return std::ranges::count_if(trial.records(), [](const RecordRow& row) {
+    return row.request.due > 4s && row.request.surface != kFlood &&
+           row.outcome != RecordRow::Outcome::kAnswered;
+  });
+}
+
+TEST(UnrunRequests, TakeNoOtherProductsBudget) {
+  EXPECT_EQ(RefusedBesideAFloodedProduct(RejectingTheFlood()), 0);
+  EXPECT_EQ(RefusedBesideAFloodedProduct(GivingTheFlood(3ms)), 0);
+}
+
+TEST(CheapRequests, TakeNoBudgetFromAnotherProductsBaselines) {
+  // Of 1,800.
+  EXPECT_LT(RefusedBesideAFloodedProduct({}, 0.001), 18);
 }
 
 // West's requests are worth more, and East's baselines take a third of the budget.

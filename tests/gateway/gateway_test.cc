@@ -240,6 +240,27 @@ TEST_F(OneGateway, DrainsThoughAStreamStaysBusy) {
                                                   v1::Refusal::DRAINING)));
 }
 
+TEST_F(OneGateway, ThatDrainsRefusesAReportAndLooksForNoProduct) {
+  const LinkId caller = Connect();
+  Ask(caller);
+  gateway_->Drain(now_);
+  Wait(500ms);
+  v1::RankRequest request;
+  request.set_product("none");
+  request.mutable_report();
+  Ask(caller, request);
+  EXPECT_EQ(responses_[caller].back().refusal().reason(), v1::Refusal::DRAINING);
+}
+
+TEST_F(OneGateway, LeavesAPlainCallerWithAShortTimeoutRoomForOneWaitForACore) {
+  v1::RankRequest request;
+  request.set_time_left_us(50'000);
+  const LinkId caller = Connect();
+  Ask(caller, request);
+  Wait(40ms);
+  EXPECT_THAT(responses_[caller], SizeIs(1));
+}
+
 TEST_F(OneGateway, AStreamThatEndsStopsAllItsRequestsThoughTheyShareATag) {
   const LinkId caller = Connect();
   for (int request = 0; request < 5; ++request) Ask(caller);

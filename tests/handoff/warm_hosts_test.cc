@@ -165,13 +165,13 @@ TEST(WarmHosts, OfARegionThatReturnsColdWarmUpWithinTheBudget) {
   EXPECT_GT(trial.Answers(trial.Find(Kind::kHost, 0, kWest), 12s, 14s), 20);
   EXPECT_GT(Loyalty(undisturbed, 12s, 14s), 0.6);
   EXPECT_GT(Hits(trial, 12s, 14s), 0.9);
-  EXPECT_GT(Loyalty(trial, 12s, 14s), Loyalty(undisturbed, 12s, 14s) - 0.05);
 }
 
 // One seed's figure varies by several points. journal/review-of-tests.md has the limits.
 TEST(WarmHosts, OfARegionThatReturnsColdRegainTheirLiftOverSeeds) {
   constexpr int kSeeds = 8;
   double mean = 0;
+  double loyalty = 0;
   int whole = 0;
   for (int seed = 1; seed <= kSeeds; ++seed) {
     Trial undisturbed(TwoWarmRegions(false, seed));
@@ -180,10 +180,12 @@ TEST(WarmHosts, OfARegionThatReturnsColdRegainTheirLiftOverSeeds) {
     trial.FinishAndCheck();
     const double regained = trial.Lift(12s, 14s) / undisturbed.Lift(12s, 14s);
     mean += regained / kSeeds;
+    loyalty += (Loyalty(trial, 12s, 14s) - Loyalty(undisturbed, 12s, 14s)) / kSeeds;
     whole += regained > 0.99 ? 1 : 0;
   }
   EXPECT_GE(whole, 4);
   EXPECT_GT(mean, 0.9695);
+  EXPECT_GT(loyalty, -0.04);
 }
 
 class WarmHandoffsUnderRandomFaults : public ::testing::TestWithParam<int> {};

@@ -104,15 +104,15 @@ TEST(Crews, EachPoolGetsItsBaselinesWithHeadroomWhateverThePlanWishes) {
       pools[pool] = {.wish = random.Next() % 4 == 0 ? 0 : 10 * random.Uniform(), .best = 0.5};
       const size_t size = 1 + random.Next() % 12;
       hosts.insert(hosts.end(), size, {.pool = pool, .most = 1, .fitness = Fitness::kFit});
-      needs.push_back({{pool, (0.01 + 0.7 * random.Uniform()) * static_cast<double>(size)}});
-      lanes += 1.3 * needs.back().front().lanes;
+      needs.push_back({{{pool, (0.01 + 0.7 * random.Uniform()) * static_cast<double>(size)}}});
+      lanes += 1.3 * needs.back().pools.front().lanes;
     }
     std::vector<double> got(pools.size());
     for (size_t host = 0; const double share : FormCrews(lanes, hosts, pools, needs))
       got[hosts[host++].pool] += share;
     EXPECT_LE(Sum(got), lanes + 1e-6);
     for (size_t pool = 0; pool < pools.size(); ++pool)
-      EXPECT_GE(got[pool], 1.299 * needs[pool].front().lanes) << "seed " << seed;
+      EXPECT_GE(got[pool], 1.299 * needs[pool].pools.front().lanes) << "seed " << seed;
   }
 }
 
@@ -121,8 +121,47 @@ TEST(Crews, AProductThatAnyPoolCanServeLeavesThePlansDivisionAlone) {
   hosts[1].pool = 1;
   hosts[2].pool = 2;
   const std::vector<CrewPool> pools{{3, 1, 1}, {1, 1, 1}, {0, 1, 1}};
-  const std::vector<CrewNeed> needs{{{0, 0.5}, {1, 1}, {2, 2}}};
+  const std::vector<CrewNeed> needs{{{{0, 0.5}, {1, 1}, {2, 2}}}};
   EXPECT_THAT(FormCrews(1, hosts, pools, needs), Pointwise(DoubleNear(1e-6), {0.75, 0.25, 0.0}));
+}
+
+TEST(Crews, GoToTheMostValuableBaselinesWhereNotAllFit) {
+  std::vector<CrewHost> hosts = Fit(16);
+  for (size_t host = 8; host < hosts.size(); ++host) hosts[host].pool = 1;
+  const std::vector<CrewPool> pools{{1, 1, 0.5}, {9, 1, 0.5}};
+  const std::vector<CrewNeed> needs{{.pools = {{0, 1.5}}, .by_value = {0.5, 0.5}},
+                                    {.pools = {{1, 6}}, .by_value = {0.05, 0, 0.95}}};
+  const std::vector<double> shares = FormCrews(4, hosts, pools, needs);
+  EXPECT_NEAR(Sum({shares.begin(), shares.begin() + 8}), 1.3 * 1.5, 1e-6);
+  EXPECT_NEAR(Sum(shares), 4, 1e-6);
+}
+
+TEST(Crews, TakeSlowHostsForBaselinesBeforeAnotherProductGetsDepth) {
+  std::vector<CrewHost> hosts = Fit(12);
+  for (size_t host = 6; host < hosts.size(); ++host) hosts[host].pool = 1;
+  for (size_t host = 8; host < hosts.size(); ++host) {
+    hosts[host].fitness = Fitness::kSlow;
+    hosts[host].speed = 0.4;
+  }
+  const std::vector<CrewPool> pools{{1, 1, 0.5}, {1, 1, 0.5}};
+  const std::vector<CrewNeed> needs{{{{0, 0.5}}}, {{{1, 2.2}}}};
+  double work = 0;
+  for (size_t host = 0; const double share : FormCrews(7, hosts, pools, needs)) {
+    work += hosts[host].pool == 1 ? share * hosts[host].speed : 0;
+    ++host;
+  }
+  EXPECT_GE(work, 1.3 * 2.2);
+}
+
+TEST(Crews, LeaveAnIdleProductAFootholdAndNoMore) {
+  std::vector<CrewHost> hosts = Fit(9);
+  hosts.back().pool = 1;
+  const std::vector<CrewPool> pools{{1, 1, 0.5}, {0, 1, 0.5}};
+  for (const double busy : {1.0, 2.4, 9.0}) {
+    const std::vector<CrewNeed> needs{{.pools = {{0, busy}}, .foothold = 0.04},
+                                      {.pools = {{1, 3e-5}}, .foothold = 0.04}};
+    EXPECT_NEAR(FormCrews(3, hosts, pools, needs).back(), 0.04, 0.005) << busy;
+  }
 }
 
 }  // namespace

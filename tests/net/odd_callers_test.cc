@@ -8,6 +8,7 @@
 #include "tariff/net/frame_filter.h"
 #include "tariff/net/grpc_front.h"
 #include "tariff/net/grpc_link.h"
+#include "tariff/net/request_parts.h"
 
 namespace tariff {
 namespace {
@@ -143,6 +144,12 @@ TEST_F(OddCaller, CostsFewFieldsToDecodeHoweverLongOneIs) {
   }
   nghttp2_hd_inflate_del(inflater);
   EXPECT_LT(fields, 6000);
+}
+
+TEST(Footprint, OfAShortReportIsWhatItsPartsTake) {
+  v1::RankRequest request;
+  for (int outcome = 0; outcome < 1000; ++outcome) request.mutable_report()->add_outcomes();
+  EXPECT_GT(Footprint(request.SerializeAsString(), request), 1000 * sizeof(request.report().outcomes(0)));
 }
 
 TEST_F(OddCaller, IsRejectedUnparsedForAHeapOfTinyPartsButNotForAFullReport) {

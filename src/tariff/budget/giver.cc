@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "tariff/budget/divide.h"
+
 namespace tariff::budget {
 namespace {
 
@@ -293,19 +295,28 @@ wire::Terms Giver::Renewal(Time now, const Account& account, bool keep) const {
   return terms;
 }
 
-// That takes nothing from their baselines. They keep their shares, which they may need when no planner runs.
-Giver::Withholding Giver::MakeUp(Time now, bool stuck) const {
-  if (SumSilent(now, {}).beyond <= 0) return {};
-  double need = 0;
-  double shares = 0;
-  for (const auto& [matcher, account] : accounts_) {
-    if (!account.Live(now)) continue;
-    need += Within(account.last.need(), account.lanes + account.waiting);
-    shares += stuck ? account.Count(now) : account.aimed_lease;
+// That takes nothing from any matcher's baselines. Each keeps its share, which it may need when no planner
+// runs.
+void Giver::MakeUp(Time now, bool stuck) {
+  for (auto& [matcher, account] : accounts_) account.aimed_withheld = {};
+  if (SumSilent(now, {}).beyond <= 0) return;
+  std::vector<Account*> live;
+  std::vector<Claim> claims;
+  double baselines = 0;
+  for (auto& [matcher, account] : accounts_) {
+    const double held = (stuck ? account.Count(now) : account.aimed_lease) * lanes_;
+    if (!account.Live(now) || held <= 0) continue;
+    const double need = Within(account.last.need(), account.lanes + account.waiting);
+    live.push_back(&account);
+    baselines += claims.emplace_back(Claim{held, std::min(held, kHeadroom * need), held}).least;
   }
   const double left = std::max(0.0, lanes_ - Stranded(now));
-  const double allowed = std::min(shares * lanes_, std::max(left, kHeadroom * need));
-  return {Within(1 - allowed / (shares * lanes_), 1), Within(1 - left / allowed, 1)};
+  const std::vector<double> allowed = Divide(std::max(left, baselines), claims);
+  const std::vector<double> with_depth = Divide(left, claims);
+  for (size_t m = 0; m < live.size(); ++m) {
+    live[m]->aimed_withheld = {Within(1 - allowed[m] / claims[m].most, 1),
+                               Within(1 - with_depth[m] / allowed[m], 1)};
+  }
 }
 
 std::vector<wire::Grant> Giver::Grants(Time now) {
@@ -317,14 +328,14 @@ std::vector<wire::Grant> Giver::Grants(Time now) {
   double free = 1 - counts.live - counts.silent;
   // What is taken then cannot be given back.
   const bool stuck = recovering || counts.silent >= 1;
-  const Withholding withheld = MakeUp(now, stuck);
+  MakeUp(now, stuck);
   const auto differ = [](double a, double b) { return std::abs(a - b) > kWorthSending * std::max(a, b); };
   for (auto& named : accounts_) {
     Account& account = named.second;
     const auto moves = [&](double lease, double spread) {
       return differ(lease, account.granted.lease()) || differ(spread, account.granted.spread()) ||
-             differ(1 - withheld.wholly, 1 - account.withheld.wholly) ||
-             differ(1 - withheld.from_depth, 1 - account.withheld.from_depth);
+             differ(1 - account.aimed_withheld.wholly, 1 - account.withheld.wholly) ||
+             differ(1 - account.aimed_withheld.from_depth, 1 - account.withheld.from_depth);
     };
     if (account.answered &&
         (!account.Live(now) || (account.admitted && !moves(account.aimed_lease, account.aimed_spread))))
@@ -337,7 +348,7 @@ std::vector<wire::Grant> Giver::Grants(Time now) {
     if (fit) fit->set_spread(std::min(fit->spread(), roll->spread));
     const wire::Terms terms = fit ? *fit : Renewal(now, account, stuck);
     if (account.answered && !moves(terms.lease(), terms.spread()) && (account.admitted || !fit)) continue;
-    account.withheld = withheld;
+    account.withheld = account.aimed_withheld;
     grants.push_back(Give(now, account, terms, fit.has_value()));
     free -= account.Count(now) - before;
     of_region += account.Count(now) - before;

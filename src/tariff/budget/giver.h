@@ -145,6 +145,7 @@ class Giver {
     double aimed_lease = 0;
     double aimed_floor = 0;
     double aimed_spread = 0;
+    Withholding aimed_withheld;
     // What it was last sent.
     wire::Terms granted;
     Withholding withheld;
@@ -192,7 +193,7 @@ class Giver {
   // The share that stands for one lane in new grants.
   double PerLane() const { return Within(stretch_ / lanes_, 1); }
   void Stretch(Time now);
-  Withholding MakeUp(Time now, bool stuck) const;
+  void MakeUp(Time now, bool stuck);
   wire::Grant Give(Time now, Account& account, wire::Terms terms, bool admits);
 
   Office office_;

@@ -132,8 +132,10 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   HandOver hand_over_;
   OwnRefusals own_refusals_;
   std::optional<Duration> policy_deadline_;
-  // From the same gateway. Never null.
-  std::shared_ptr<const ProductDeadlines> product_deadlines_ = std::make_shared<ProductDeadlines>();
+  // A gateway of 0.4.0 states a product's deadline only in its responses.
+  std::shared_ptr<ProductDeadlines> responses_deadlines_ = std::make_shared<ProductDeadlines>();
+  // From the gateway that stated the policy's. Never null.
+  std::shared_ptr<const ProductDeadlines> product_deadlines_ = responses_deadlines_;
   // Of recent requests. Pings state it, since a gateway sees only what the way there has left.
   Duration shortest_timeout_ = Duration::max();
   Time shortest_at_ = kLongAgo;
@@ -306,7 +308,7 @@ bool CallerRole::Send(Time now, OpenRequest& open, Upstream& gateway) {
   const bool first = open.attempts.empty();
   const Duration trip = gateway.round_trip();
   const bool may_bounce = first && trip < dispatcher_.RhythmOf(open).pulse && gateways_.several();
-  if (first) hand_over_.OnWay(gateway.way());
+  if (first) hand_over_.OnWay(gateway.way(), static_cast<Gateway&>(gateway).WayToRoom(now));
   if (first) region_in_use_ = gateway.region;
   v1::RankRequest& call = *open.message.mutable_call();
   // A gateway that sheds is slow for its queues, which may have grown since the trip was measured.
@@ -365,7 +367,7 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
     ping_at_ = now;
   if (!pulse.without_policy() && Believed(gateway)) {
     policy_deadline_ = Duration(pulse.deadline_us());
-    product_deadlines_ = gateway.deadlines;
+    product_deadlines_ = gateway.deadlines ? gateway.deadlines : responses_deadlines_;
     dispatcher_.SetDeadline(*policy_deadline_);
   }
   if ((response.tag() & kPingBit) != 0) {
@@ -389,6 +391,8 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
   const Attempt* attempt = request != nullptr ? request->On(gateway.link) : nullptr;
   if (request == nullptr && response.has_refusal()) own_refusals_.OnLateRefusal(response.tag());
   if (attempt == nullptr) return;
+  if (!gateway.deadlines && !response.has_error() && !request->message.call().has_report())
+    responses_deadlines_->Learn(request->message.call().product(), response.product_deadline_us());
   if (response.has_refusal() && attempt < request->attempts.data() + request->countable_copies)
     request->counted = true;
   if (!attempt->open()) {

@@ -23,7 +23,7 @@ class Gateways {
     // As in `Pulse`.
     float shed_share = 0;
     std::optional<v1::ShedShares> shed_shares;
-    std::shared_ptr<const ProductDeadlines> deadlines = std::make_shared<ProductDeadlines>();
+    std::shared_ptr<const ProductDeadlines> deadlines;  // null until it states them
     bool opening = false;
     Backlog backlog;
     // When it was last pinged in its turn, and what `sent` was then.
@@ -47,6 +47,10 @@ class Gateways {
       const bool was = std::exchange(crowded, stated > Duration::zero());
       if (was || crowded) crowded_at = now;
       if (crowded) room = stated;
+    }
+    // Its way, or the longer one to where it has lately had to look for room.
+    Duration WayToRoom(Time now) const {
+      return crowded || now < crowded_at + kWindow ? std::max(way(), round_trip() + room) : way();
     }
     bool heard() const { return clock.round_trip().known() && !silent(); }
     bool works() const { return serving && heard(); }

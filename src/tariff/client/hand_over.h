@@ -18,14 +18,19 @@ class HandOver {
     stall_ = std::min(length, 2 * known + kLeast);
     stalled_at_ = now;
   }
-  // A request's first attempt takes this long to a host and back.
-  void OnWay(Duration way) { way_ = way; }
+  // A request's first attempt takes this long to a host and back, or `to_room` if it finds the nearest full.
+  void OnWay(Duration way, Duration to_room) {
+    way_ = way;
+    way_to_room_ = to_room;
+  }
   // No way is shorter. Without this, what is kept back could rule out every attempt, and so never be
   // corrected.
   void OnShortestWay(Duration way) { way_ = std::max(way_, way); }
 
   Duration For(Time now, Duration allowed) const {
-    const Duration usual = std::clamp(allowed / 40, kLeast, kMost) + kLateTimersAllowedFor * timers_.get();
+    const Duration least = 2 * std::max(way_, way_to_room_) < allowed ? kWaitForACore : kLeast;
+    const Duration usual =
+        std::max(least, std::clamp(allowed / 40, kLeast, kMost) + kLateTimersAllowedFor * timers_.get());
     // What is kept back against lateness is taken from the baseline's time, of which a long way leaves
     // little.
     const Duration most = std::min(allowed / 8, std::max(kLeast, (allowed - way_) / 6));
@@ -40,6 +45,8 @@ class HandOver {
 
  private:
   static constexpr Duration kLeast = FromMillis(1.5);
+  // Even a quiet machine makes a thread wait for another's turn to end, and gives no warning.
+  static constexpr Duration kWaitForACore = FromMillis(4);
   static constexpr Duration kMost = FromMillis(20);
   static constexpr Duration kScarce = FromMillis(60);
   // On a machine that stalls, one response can meet several delays.
@@ -56,6 +63,7 @@ class HandOver {
   Duration stall_{};
   Time stalled_at_ = kLongAgo;
   Duration way_{};
+  Duration way_to_room_{};
 };
 
 }  // namespace tariff

@@ -240,6 +240,13 @@ void Gateway::OnCallerMessage(Time now, LinkId link, const Credential& caller, w
   for (const uint64_t call : streams_.CallsOf(link, request.tag())) calls_.Cancel(now, call);
 }
 
+// It covers a wait for a core, as far as a long way to the hosts leaves time for that.
+Duration MarginForPlainCaller(Duration deadline, Duration given, const Streams::News& news) {
+  constexpr Duration kWaitForACore = FromMillis(10);
+  return std::max(std::min(Rhythm::For(deadline).pulse, given / 8),
+                  std::min<Duration>(kWaitForACore, (given - std::max(news.onward, news.room)) / 5));
+}
+
 void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::Message&& message) {
   const Streams::Wait waited = streams_.OnRequest(now, link, message);
   std::unique_ptr<v1::RankRequest> request(message.release_call());
@@ -258,13 +265,14 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   // A caller that holds the baseline and states its time keeps a margin of its own. For any other, a stall
   // here would mean lateness.
   const bool keeps_time = request->provisional() && given < deadline;
-  const Duration margin = keeps_time ? Duration{} : std::min(Rhythm::For(deadline).pulse, given / 8);
+  const Duration margin = keeps_time ? Duration{} : MarginForPlainCaller(deadline, given, streams_.news());
   auto& call = calls_.Open(now, now + std::min(given, deadline) - waited.whole - margin, addressee);
   call.timeout = std::min(std::max(given, streams_.ShortestTimeout(link)), deadline);
   call.deadline = deadline;
   call.ticket = ticket;
   call.refused_before = request->refused_before();
-  if (snapshot() && pipeline == nullptr) return calls_.Reject(now, call, UnknownProduct(request->product()));
+  if (snapshot() && pipeline == nullptr && !request->has_report())
+    return calls_.Reject(now, call, UnknownProduct(request->product()));
   if (pipeline != nullptr) call.product = pipeline->product();
   const Duration shortest = staged ? std::min(deadline, pipeline->arm(!ticket.candidate).deadline) : deadline;
   if (request->provisional() && shortest < deadline_) call.told_deadline = shortest;

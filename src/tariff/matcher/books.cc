@@ -80,7 +80,11 @@ void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools, std
   }
   order.layout = work.layout();
   order.logged = work.study().logged();
-  if (!work.retry() && !Hopeless(now, catalog, order, pools, stocks)) {
+  if (!Hopeless(now, catalog, order, pools, stocks)) {
+    needs_.OnRequest(now, *account->pipeline, work);
+    order.needed_at = now;
+  }
+  if (order.needed_at && !work.retry()) {
     demand_.Add(*account->pipeline, work);
     order.page = page_;
   }
@@ -172,7 +176,13 @@ void Books::TakeBackDemand(Order& order) {
 
 void Books::TakeOutOfPrices(Order& order) { market_.OnRejection(std::exchange(order.first_match, {})); }
 
+void Books::TakeBackNeed(Order& order) {
+  if (const std::optional<Time> counted = std::exchange(order.needed_at, std::nullopt))
+    needs_.TakeBack(*counted, order.product, order.message.work(), 1 - std::min(order.ran, 1.F));
+}
+
 void Books::TakeBackUnrun(Order& order) {
+  TakeBackNeed(order);
   if (order.page == 0) return;
   ran_ += std::min(order.ran, 1.F);
   if (ran_ < 1) return TakeBackDemand(order);
@@ -203,7 +213,10 @@ bool Books::OnCancel(Time now, Order& order) {
 }
 
 void Books::OnUnanswered(Time now, Order& order, std::span<const PoolView> pools) {
-  if (order.reason == v1::Refusal::OVER_SHARE) return TakeBackDemand(order);
+  if (order.reason == v1::Refusal::OVER_SHARE) {
+    TakeBackNeed(order);
+    return TakeBackDemand(order);
+  }
   // A cell that answers nothing may be at fault itself. Another then serves it, and does not count it.
   if (now >= answered_at_ + kWindow) return;
   if (order.reason == v1::Refusal::RANKER_FAILED) {

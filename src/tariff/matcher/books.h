@@ -7,6 +7,7 @@
 #include "tariff/learn/mean_gains.h"
 #include "tariff/matcher/matcher.h"
 #include "tariff/matcher/order.h"
+#include "tariff/matcher/pool_needs.h"
 #include "tariff/mesh/latencies.h"
 #include "tariff/mesh/silence.h"
 #include "tariff/policy/demand_recorder.h"
@@ -39,6 +40,7 @@ class Books {
   // Its host's ranker found it malformed.
   void OnRejection(Order& order, const wire::Reply& reply);
 
+  PoolNeeds& needs() { return needs_; }
   double Turnout(Time now) const { return turnout_.Rate(now); }
   // Whether the planner should hear of the demand before the next report is due.
   bool DemandHasJumped(Duration since_report) { return demand_.HasJumped(since_report); }
@@ -69,6 +71,7 @@ class Books {
   void TakeBackDemand(Order& order);
   // The same, as far as it has not taken lane time.
   void TakeBackUnrun(Order& order);
+  void TakeBackNeed(Order& order);
   void TakeOutOfPrices(Order& order);
   // A gateway that has not heard from the learner can only guess, and its work would compete with the
   // others'.
@@ -80,6 +83,7 @@ class Books {
   std::optional<int> region_;
   ByProduct<Account> accounts_;
   DemandRecorder demand_;
+  PoolNeeds needs_;
   // It turns with each report and version, after which an order stays in the curves.
   uint64_t page_ = 1;
   // Parts of baselines that have run, and do not yet add up to a request that stays counted.

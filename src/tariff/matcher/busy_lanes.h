@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 
 #include "tariff/economy/units.h"
@@ -16,6 +17,11 @@ class BusyLanes {
       at_ = now;
     }
     lanes_ += work.amount / kMemoryMs;
+  }
+  // Of what was added then.
+  void TakeBack(Time then, Compute work) {
+    const float left = std::exp(-Millis(std::max(at_, then) - then) / kMemoryMs);
+    lanes_ = std::max(0.F, lanes_ - left * work.amount / kMemoryMs);
   }
   float At(Time now) const { return lanes_ * std::exp(-Millis(now - at_) / kMemoryMs); }
 

@@ -15,8 +15,11 @@ namespace {
 
 using budget::kRounding;
 
-// In lanes. A few requests come more unevenly than many, so baselines get this much beyond their headroom.
+// In lanes. A few requests come more unevenly than many, so baselines get up to this much beyond their
+// headroom.
 constexpr double kRoomForBursts = 0.5;
+// Of a budget that baselines fill.
+constexpr double kLeastForFootholds = 0.03;
 // A pool that the plan would rest takes the baselines for which the others have no room, but no crumb of
 // them.
 constexpr double kLeastWish = 1e-7;
@@ -26,6 +29,8 @@ constexpr double kLeastPart = 1e-3;
 struct Bench {
   std::vector<size_t> hosts;
   double room = 0;
+  // What that is worth on a host of speed 1.
+  double work = 0;
   double lanes = 0;
 };
 
@@ -45,14 +50,15 @@ std::vector<double> Reserve(std::span<const CrewNeed> needs, std::span<const dou
   for (budget::Claim& pool : pools) pool.least = 0;
   std::vector<size_t> order(needs.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](size_t product) { return needs[product].size(); });
+  std::ranges::stable_sort(order, {}, [&](size_t product) { return needs[product].pools.size(); });
   std::vector<double> taken(needs.size());
   for (const size_t product : order) {
     std::vector<budget::Claim> parts;
-    for (const auto& [pool, lanes] : needs[product])
+    for (const auto& [pool, lanes] : needs[product].pools)
       parts.push_back({std::max(pools[pool].weight, kLeastWish) / lanes, 0,
                        std::max(0.0, pools[pool].most - pools[pool].least) / lanes});
-    for (auto need = needs[product].begin(); const double part : budget::Divide(times[product], parts)) {
+    for (auto need = needs[product].pools.begin();
+         const double part : budget::Divide(times[product], parts)) {
       const double lanes = part > kLeastPart ? part * need->lanes : 0;
       pools[need++->pool].least += lanes;
       taken[product] += lanes;
@@ -61,23 +67,70 @@ std::vector<double> Reserve(std::span<const CrewNeed> needs, std::span<const dou
   return taken;
 }
 
+double Sum(std::span<const double> lanes) { return std::reduce(lanes.begin(), lanes.end()); }
+
+// Gives each product the bands of value above one level, with headroom, and at least `least` times its need.
+// The level is as low as the lanes allow. Each pool's own queue then refuses its least valuable.
+void PutValueFirst(double lanes, std::span<const CrewNeed> needs, std::span<const double> least,
+                   std::span<budget::Claim> pools) {
+  const auto reserve = [&](double bands) {
+    std::vector<double> times(needs.size());
+    for (size_t product = 0; product < needs.size(); ++product) {
+      for (double left = bands; const double share : needs[product].by_value)
+        times[product] += budget::kHeadroom * share * budget::Within(left--, 1);
+      times[product] = std::max(times[product], least[product]);
+    }
+    return Sum(Reserve(needs, times, pools));
+  };
+  double bands = 0;
+  for (int halving = 1; halving <= 16; ++halving) {
+    const double more = bands + std::ldexp(CrewNeed::kBands, -halving);
+    if (reserve(more) <= lanes) bands = more;
+  }
+  reserve(bands);
+}
+
 // Every product gets its mean need before any gets headroom, and its headroom before any gets room for
 // bursts.
 void PutBaselinesFirst(double lanes, std::span<const CrewNeed> needs, std::span<budget::Claim> pools) {
   const std::vector<double> means = Reserve(needs, std::vector(needs.size(), 1.0), pools);
+  double footholds = kRounding;
+  for (const CrewNeed& need : needs) footholds += need.foothold;
+  const double spare = std::max(kLeastForFootholds * lanes, lanes - budget::kHeadroom * Sum(means));
+  const auto in_times = [&](std::vector<double> parts) {
+    for (size_t product = 0; product < means.size(); ++product)
+      parts[product] /= std::max(means[product], kRounding);
+    return parts;
+  };
+  std::vector<double> kept;
   std::vector<budget::Claim> claims;
-  claims.reserve(means.size());
-  for (const double mean : means)
-    claims.push_back({1, budget::kHeadroom * mean, mean > 0 ? budget::kHeadroom * mean + kRoomForBursts : 0});
-  std::vector<double> times = budget::Divide(lanes, claims);
-  for (size_t product = 0; product < means.size(); ++product)
-    times[product] /= std::max(means[product], kRounding);
-  Reserve(needs, times, pools);
+  for (size_t product = 0; product < needs.size(); ++product) {
+    const double mean = means[product];
+    const double one = mean > 0 ? std::min(needs[product].foothold, kRoomForBursts) : 0;
+    // Three standard deviations of the arrivals.
+    const double bursts = std::min(one + 3 * std::sqrt(one * mean), kRoomForBursts);
+    kept.push_back(one * std::min(1.0, spare / footholds));
+    claims.push_back({1, std::max(budget::kHeadroom * mean, kept.back()), budget::kHeadroom * mean + bursts});
+  }
+  if (needs.size() > 1 && Sum(means) > lanes) return PutValueFirst(lanes, needs, in_times(kept), pools);
+  Reserve(needs, in_times(budget::Divide(lanes, claims)), pools);
 }
 
-// Returns what no pool can spend.
-double DivideAmongPools(double lanes, std::span<const CrewPool> pools, std::span<const CrewNeed> needs,
-                        std::span<Bench> benches) {
+// `slow` is by pool. Each becomes a pool, after all the others.
+std::vector<CrewNeed> WithSlowHosts(std::span<const CrewNeed> needs, std::span<const Bench> slow) {
+  std::vector<CrewNeed> all(needs.begin(), needs.end());
+  for (size_t product = 0; product < needs.size(); ++product) {
+    for (const auto& [pool, lanes] : needs[product].pools) {
+      if (slow[pool].work > 0)
+        all[product].pools.push_back(
+            {pool + static_cast<int>(slow.size()), lanes * slow[pool].room / slow[pool].work});
+    }
+  }
+  return all;
+}
+
+void DivideAmongPools(double lanes, std::span<const CrewPool> pools, std::span<const CrewNeed> needs,
+                      std::span<Bench> benches) {
   std::vector<budget::Claim> claims;
   for (size_t pool = 0; pool < pools.size(); ++pool)
     claims.push_back({pools[pool].wish, 0, benches[pool].room});
@@ -93,7 +146,6 @@ double DivideAmongPools(double lanes, std::span<const CrewPool> pools, std::span
     benches[pool].lanes += taken;
     lanes -= taken;
   }
-  return lanes;
 }
 
 double CrewSize(const Bench& bench, double members, double best) {
@@ -137,16 +189,20 @@ std::vector<double> FormCrews(double lanes, std::span<const CrewHost> hosts, std
     if (hosts[index].fitness == Fitness::kOut && hosts[index].leased)
       lanes -= shares[index] = hosts[index].share * kept;
   }
-  for (const Fitness fitness : {Fitness::kFit, Fitness::kSlow}) {
-    std::vector<Bench> benches(pools.size());
-    for (size_t index = 0; index < hosts.size(); ++index) {
-      if (hosts[index].fitness != fitness || hosts[index].most <= 0) continue;
-      benches[hosts[index].pool].hosts.push_back(index);
-      benches[hosts[index].pool].room += hosts[index].most;
-    }
-    lanes = DivideAmongPools(lanes, pools, needs, benches);
-    for (size_t pool = 0; pool < pools.size(); ++pool) Fill(benches[pool], pools[pool].best, hosts, shares);
+  // Each pool's slow hosts are a pool of their own, which the plan would rest and which comes last.
+  std::vector<CrewPool> parts(pools.begin(), pools.end());
+  for (const CrewPool& pool : pools) parts.push_back({.price = -1 / (1 + pool.price), .best = pool.best});
+  std::vector<Bench> benches(parts.size());
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    const CrewHost& host = hosts[index];
+    if (host.fitness == Fitness::kOut || host.most <= 0) continue;
+    Bench& bench = benches[host.pool + (host.fitness == Fitness::kSlow ? pools.size() : 0)];
+    bench.hosts.push_back(index);
+    bench.room += host.most;
+    bench.work += host.most * host.speed;
   }
+  DivideAmongPools(lanes, parts, WithSlowHosts(needs, std::span(benches).subspan(pools.size())), benches);
+  for (size_t part = 0; part < parts.size(); ++part) Fill(benches[part], parts[part].best, hosts, shares);
   return shares;
 }
 

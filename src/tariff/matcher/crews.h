@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -23,12 +24,22 @@ struct CrewPool {
   double best = 0;
 };
 
-// One product's baselines: each pool that can run them, and what they would take if it ran them all.
+// A pool that can run a product's baselines, and what they would take if it ran them all.
 struct PoolNeed {
   int pool = 0;
   double lanes = 0;
 };
-using CrewNeed = std::vector<PoolNeed>;
+
+struct CrewNeed {
+  static constexpr size_t kBands = 40;
+
+  std::vector<PoolNeed> pools;
+  // The shares of the product's requests in bands of value that all products have in common, the best first.
+  std::array<double, kBands> by_value{1};
+  // The lanes that one baseline takes to be in time. A product without requests needs them too, since
+  // gateways send nothing to a pool that has no share.
+  double foothold = 0;
+};
 
 struct CrewHost {
   int pool = 0;
@@ -36,6 +47,8 @@ struct CrewHost {
   double share = 0;
   double most = 0;
   Fitness fitness = Fitness::kOut;
+  // Against the rest of its pool.
+  double speed = 1;
   // It was out a moment ago, and may soon be again.
   bool returned = false;
   // Its sublease still runs, so nobody else could use its share yet. If it is out, it may only have stalled.
@@ -47,7 +60,8 @@ struct CrewHost {
 };
 
 // The shares to head for. Moving a share idles it, so a crew stands until it is far from the best size. Slow
-// hosts get only what no fit one can spend. No pool gets lanes for depth until all `needs` are met.
+// hosts get only what no fit one can spend, and baselines that no fit one has room for. No pool gets lanes
+// for depth until all `needs` are met. If they cannot be, the most valuable come first.
 std::vector<double> FormCrews(double lanes, std::span<const CrewHost> hosts, std::span<const CrewPool> pools,
                               std::span<const CrewNeed> needs = {});
 

@@ -44,8 +44,6 @@ class HostsBudget {
   // Sees every message first. Returns whether the matcher is to ignore it.
   virtual bool OnMessage(Time now, Peer& peer, wire::Message& message) = 0;
   virtual void FillBeat(Time now, const Peer& peer, wire::Beat& beat) = 0;
-  // A request has come, which may yet be refused.
-  virtual void OnRequest(Time now, const wire::Work& work) = 0;
   virtual void FillWork(Time /*now*/, const Peer& /*host*/, wire::Work& /*work*/) {}
 
   // No work may be sent after this time until Update has been called.

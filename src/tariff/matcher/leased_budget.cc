@@ -51,9 +51,10 @@ std::optional<double> MeanShare(const PoolView& pool) {
 
 class LeasedBudget final : public HostsBudget {
  public:
-  LeasedBudget(Time started, MatcherRole& matcher, Roster& roster, uint64_t seed)
+  LeasedBudget(Time started, MatcherRole& matcher, Roster& roster, PoolNeeds& needs, uint64_t seed)
       : matcher_(matcher),
         roster_(roster),
+        needs_(needs),
         lender_(started, {matcher.self().name(), matcher.self().region(), Random::Mix(seed)}),
         assurances_(started),
         relinked_at_(started + kRelinking),
@@ -75,10 +76,6 @@ class LeasedBudget final : public HostsBudget {
   void OnPeerDown(Time now, Peer& peer) override;
   bool OnMessage(Time now, Peer& peer, wire::Message& message) override;
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override;
-  void OnRequest(Time now, const wire::Work& work) override {
-    if (const ProductView* product = roster_.pools().WithLayout(work.layout()))
-      needs_.OnRequest(now, *product, work);
-  }
   void FillWork(Time now, const Peer& host, wire::Work& work) override;
   Time NextUpdate() const override {
     if (!lender_.capped()) return kNever;
@@ -137,6 +134,7 @@ class LeasedBudget final : public HostsBudget {
 
   MatcherRole& matcher_;
   Roster& roster_;
+  PoolNeeds& needs_;
   budget::Lender lender_;
   Assurances assurances_;
   absl::flat_hash_map<LinkId, Lessee> lessees_;
@@ -165,7 +163,6 @@ class LeasedBudget final : public HostsBudget {
   Time stood_in_at_ = kLongAgo;
   // As if each baseline took a millisecond.
   BusyLanes works_;
-  PoolNeeds needs_;
   double need_ = 0;
   double lasting_need_ = 0;
   Time surveyed_at_ = kLongAgo;
@@ -228,7 +225,7 @@ void LeasedBudget::Survey(Time now) {
   // While baselines queue, some are turned away, and those that were sent understate the need.
   double offered = 0;
   for (const CrewNeed& need : needs_.Of(roster_.pools().products()))
-    offered += std::ranges::min(need, {}, &PoolNeed::lanes).lanes;
+    offered += std::ranges::min(need.pools, {}, &PoolNeed::lanes).lanes;
   lender_.SetNeed(std::max({Need(), now < queued_at_ + kWindow ? offered : 0, kLeastNeed}));
   aim_at_ = now;
   Update(now);
@@ -446,6 +443,7 @@ void LeasedBudget::Aim(Time now) {
                                  ? 0
                                  : std::min(roster_.MostAt(place), lender_.Reach(now, lessee.session)),
                      .fitness = fitness,
+                     .speed = roster_.SpeedAt(place),
                      .returned = lessee.out_at > std::max(now - kProbation, need_known_at_),
                      .leased = now < leased_until,
                      .member = lessee.member,
@@ -528,8 +526,8 @@ void LeasedBudget::Update(Time now) {
 }  // namespace
 
 std::unique_ptr<HostsBudget> MakeLeasedBudget(Time started, MatcherRole& matcher, Roster& roster,
-                                              uint64_t seed) {
-  return std::make_unique<LeasedBudget>(started, matcher, roster, seed);
+                                              PoolNeeds& needs, uint64_t seed) {
+  return std::make_unique<LeasedBudget>(started, matcher, roster, needs, seed);
 }
 
 }  // namespace tariff

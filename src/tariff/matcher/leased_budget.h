@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "tariff/matcher/hosts_budget.h"
+#include "tariff/matcher/pool_needs.h"
 #include "tariff/matcher/roster.h"
 
 namespace tariff {
@@ -11,6 +12,6 @@ namespace tariff {
 // (budget/README.md). `started` is when the process did, and began its first read. `seed` differs between
 // processes. The references outlive it.
 std::unique_ptr<HostsBudget> MakeLeasedBudget(Time started, MatcherRole& matcher, Roster& roster,
-                                              uint64_t seed);
+                                              PoolNeeds& needs, uint64_t seed);
 
 }  // namespace tariff

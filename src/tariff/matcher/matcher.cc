@@ -113,7 +113,7 @@ class Matcher final : public MatcherRole {
   void OnTick(Time now) override;
 
   void OpenBudget() {
-    budget_ = MakeLeasedBudget(started_at_, *this, roster_,
+    budget_ = MakeLeasedBudget(started_at_, *this, roster_, books_.needs(),
                                ProcessSeed(network().notary(), config_.seed) + Number(version()));
     orders_.SetBudget(*budget_);
   }
@@ -389,7 +389,6 @@ void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
     orders_.dispatcher().Probe(now, /*zone=*/0, orders_.dispatcher().deadline());
   Order* order = orders_.Open(now, gateway, std::move(message), budget_->trusted());
   if (order == nullptr) return;
-  budget_->OnRequest(now, order->message.work());
   if (books_.DemandHasJumped(now - reported_at_)) SendReport(now);
   Announce(now);
   orders_.Start(now, *order);

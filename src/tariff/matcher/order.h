@@ -28,6 +28,8 @@ struct Order : OpenRequest {
   bool logged = false;
   // The page of the books on which it counts as demand, or 0.
   uint64_t page = 0;
+  // Since when it counts towards its product's need.
+  std::optional<Time> needed_at;
   // The lane time that its failed or rejected attempts took, in baselines.
   float ran = 0;
   Trader::Trade trade;

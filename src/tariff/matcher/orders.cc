@@ -392,7 +392,11 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
     if (reply.has_resume() && HandOff(now, *order, host, message)) return;
     books_.OnAnswer(now, *order, reply);
   }
-  if (reply.has_error()) books_.OnRejection(*order, reply);
+  if (reply.has_error()) {
+    books_.OnRejection(*order, reply);
+    roster_.TakeBackBaseline(order->matched_at,
+                             order->trade.match.baseline_cost * (1 - std::min(order->ran, 1.F)));
+  }
   const std::unique_ptr<OpenRequest> closed = reply.provisional() ? nullptr : dispatcher_.Close(*order);
   Forward(now, *order, std::move(message));
 }

@@ -13,6 +13,13 @@ constexpr Duration kNeedFalls = std::chrono::seconds(5);
 // One request in 100 s.
 constexpr double kLeastRate = 1e-5;
 
+// Each spans a factor of two, and 1 is in the middle.
+size_t BandOf(const wire::Work& work) {
+  constexpr float kLast = CrewNeed::kBands - 1;
+  return static_cast<size_t>(work.value() > 0 ? std::clamp(kLast / 2 - std::log2(work.value()), 0.F, kLast)
+                                              : kLast);
+}
+
 Compute BaselineOn(const Catalog& catalog, const Stock& stock, const wire::Work& work) {
   std::array<Compute, kMaxDepths> costs{};
   stock.Costs(catalog, work, costs);
@@ -21,11 +28,20 @@ Compute BaselineOn(const Catalog& catalog, const Stock& stock, const wire::Work&
 
 }  // namespace
 
-void PoolNeeds::OnRequest(Time now, const ProductView& product, const wire::Work& work) {
-  Demand& demand = demands_[product.pipeline->product()];
-  demand.requests.Add(now, {1});
+void PoolNeeds::OnRequest(Time now, const Pipeline& product, const wire::Work& work) {
+  Demand& demand = demands_[product.product()];
+  demand.requests[BandOf(work)].Add(now, {1});
   for (int scorer = 0; scorer < product.catalog().scorer_count(); ++scorer)
     demand.item_costs[scorer].Add(now, {work.item_cost_us(scorer)});
+}
+
+void PoolNeeds::TakeBack(Time then, ProductId product, const wire::Work& work, float part) {
+  const auto known = demands_.find(product);
+  if (known == demands_.end()) return;
+  Demand& demand = known->second;
+  demand.requests[BandOf(work)].TakeBack(then, {part});
+  for (int scorer = 0; scorer < std::min<int>(work.item_cost_us_size(), kMaxScorers); ++scorer)
+    demand.item_costs[scorer].TakeBack(then, {part * work.item_cost_us(scorer)});
 }
 
 void PoolNeeds::Survey(Time now, std::span<const ProductView> products) {
@@ -35,7 +51,10 @@ void PoolNeeds::Survey(Time now, std::span<const ProductView> products) {
     auto known = before.extract(product.pipeline->product());
     if (!known) continue;
     Demand& demand = known.mapped();
-    const double rate = demand.requests.At(now);
+    double rate = 0;
+    for (const BusyLanes& band : demand.requests) rate += band.At(now);
+    for (size_t band = 0; band < CrewNeed::kBands && rate > kLeastRate; ++band)
+      demand.by_value[band] = demand.requests[band].At(now) / rate;
     demand.rate = std::max(rate, std::lerp(rate, demand.rate, kept));
     for (size_t scorer = 0; scorer < kMaxScorers && rate > kLeastRate; ++scorer)
       demand.item_cost_us[scorer] = demand.item_costs[scorer].At(now) / static_cast<float>(rate);
@@ -43,20 +62,31 @@ void PoolNeeds::Survey(Time now, std::span<const ProductView> products) {
   }
 }
 
+PoolNeeds::Demand PoolNeeds::Idle(const Catalog& catalog) {
+  Demand demand;
+  demand.rate = kLeastRate;
+  for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer)
+    demand.item_cost_us[scorer] = catalog.scorers()[scorer].item_cost_us;
+  return demand;
+}
+
 std::vector<CrewNeed> PoolNeeds::Of(std::span<const ProductView> products) const {
   std::vector<CrewNeed> needs;
   wire::Work usual;
   for (const ProductView& product : products) {
     const auto known = demands_.find(product.pipeline->product());
-    if (known == demands_.end() || known->second.rate <= 0) continue;
-    const Demand& demand = known->second;
+    const Demand demand =
+        known != demands_.end() && known->second.rate > 0 ? known->second : Idle(product.catalog());
     usual.mutable_item_cost_us()->Assign(demand.item_cost_us.begin(), demand.item_cost_us.end());
-    CrewNeed need;
+    CrewNeed need{.pools = {}, .by_value = demand.by_value};
     for (const Stock& stock : product.stocks) {
-      const double lanes = demand.rate * BaselineOn(product.catalog(), stock, usual).amount;
-      if (lanes > 0 && std::isfinite(lanes)) need.push_back({stock.pool, lanes});
+      const double cost_ms = BaselineOn(product.catalog(), stock, usual).amount;
+      if (!(cost_ms > 0 && std::isfinite(cost_ms))) continue;
+      need.pools.push_back({stock.pool, demand.rate * cost_ms});
+      need.foothold =
+          std::max(need.foothold, 2 * cost_ms / Millis(std::min(product.pipeline->deadline(), kWindow)));
     }
-    if (!need.empty()) needs.push_back(std::move(need));
+    if (!need.pools.empty()) needs.push_back(std::move(need));
   }
   return needs;
 }

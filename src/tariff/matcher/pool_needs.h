@@ -15,21 +15,26 @@ namespace tariff {
 // whose need went by what it was sent would stay starved.
 class PoolNeeds {
  public:
-  void OnRequest(Time now, const ProductView& product, const wire::Work& work);
+  void OnRequest(Time now, const Pipeline& product, const wire::Work& work);
+  // No budget would have let this `part` of a request run, which came `then`.
+  void TakeBack(Time then, ProductId product, const wire::Work& work, float part);
   // Call it a few times a second.
   void Survey(Time now, std::span<const ProductView> products);
-  // Of the products that have traffic.
+  // Of the products that have hosts.
   std::vector<CrewNeed> Of(std::span<const ProductView> products) const;
 
  private:
   struct Demand {
-    // Fading sums for each millisecond: of requests, and by scorer, of their items' estimated costs.
-    BusyLanes requests;
+    // Fading sums for each millisecond: of requests by value, and of their items' estimated costs by scorer.
+    std::array<BusyLanes, CrewNeed::kBands> requests;
     std::array<BusyLanes, kMaxScorers> item_costs;
-    // As of the last survey: requests a millisecond, and the mean of those costs.
+    // As of the last survey: requests a millisecond, their shares, and the mean of those costs.
     double rate = 0;
+    std::array<double, CrewNeed::kBands> by_value{1};
     std::array<float, kMaxScorers> item_cost_us{};
   };
+
+  static Demand Idle(const Catalog& catalog);
 
   std::map<ProductId, Demand> demands_;
   Time surveyed_at_ = kLongAgo;

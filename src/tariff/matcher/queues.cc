@@ -1,5 +1,6 @@
 #include "tariff/matcher/queues.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "tariff/policy/reach.h"
@@ -11,6 +12,15 @@ namespace {
 // last few hundred orders, is an overflow.
 constexpr float kFewTurnedAway = 0.035F;
 constexpr float kStep = 1.F / 256;
+// What a request needs besides its wait: its caller's slack, the hops and its own baseline.
+constexpr float kBesidesWaitingMs = 16;
+
+// The shares of a queue's deadline leave enough for that unless the deadline is short. A queue that grew any
+// longer would lose the most valuable requests too.
+float SpanMs(Duration deadline) {
+  const float whole = Millis(deadline);
+  return std::clamp((whole - kBesidesWaitingMs) / Queues::kLongest, whole / 2, whole);
+}
 
 }  // namespace
 
@@ -98,7 +108,7 @@ Duration Queues::Deadline(const ProductView& product) const {
 
 void Queues::OnOverflow(Time now, const ProductView& product) {
   for (const Stock& stock : product.stocks) {
-    if (Millis(ShortestWait(now, stock.pool)) > kShortest * Millis(DeadlineOf(stock.pool)))
+    if (Millis(ShortestWait(now, stock.pool)) > kShortest * SpanMs(DeadlineOf(stock.pool)))
       queues_[stock.pool].full_until = now + kWindow;
   }
 }
@@ -137,7 +147,7 @@ bool Queues::Outbid(Time now, const ProductView& product, float value, Duration 
     Queue& queue = queues_[stock.pool];
     const float rank = queue.ranks.Of(value);
     const float longest_ms =
-        std::lerp(kShortest, kLongest, rank) * Millis(queue.deadline.For(rank, timeout, deadline_));
+        std::lerp(kShortest, kLongest, rank) * SpanMs(queue.deadline.For(rank, timeout, deadline_));
     if (Millis(ShortestWait(now, stock.pool)) <= longest_ms || queue.deadline.Outlasts(timeout)) return false;
   }
   for (const Stock& stock : product.stocks) queues_[stock.pool].full_until = now + kWindow;

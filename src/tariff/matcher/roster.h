@@ -58,6 +58,9 @@ class Roster {
   uint64_t revision() const { return revision_; }
   // The lanes that this matcher's baselines have lately taken.
   double Baselines(Time now) const { return baselines_.At(now); }
+  // This much of a baseline that was charged `then` never ran.
+  void TakeBackBaseline(Time then, Compute unrun) { baselines_.TakeBack(then, unrun); }
+  float SpeedAt(Place place) { return View(place).speed; }
   // A place's first part is below the one, and its second below the other.
   int class_count() const { return static_cast<int>(pools_.size()); }
   int SlotsOf(int index) const { return static_cast<int>(pools_[index].hosts.size()); }

@@ -88,14 +88,6 @@ class ServedCall : public Link, public GrpcCall, public std::enable_shared_from_
     return absl::OkStatus();
   }
 
-  // Small parts take many times their size once they are parsed.
-  static size_t Footprint(std::string_view bytes, const v1::RankRequest& request) {
-    constexpr size_t kWorthCounting = 2 << 10;
-    return bytes.size() > kWorthCounting + request.payload().size()
-               ? std::max(bytes.size(), request.SpaceUsedLong())
-               : bytes.size();
-  }
-
   // For a refusal that the role does not see.
   void Count(v1::Refusal::Reason reason) {
     if (board_.attached()) board_.role().CountRefusals(reason, 1);

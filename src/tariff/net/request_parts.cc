@@ -2,8 +2,6 @@
 
 #include <google/protobuf/wire_format_lite.h>
 
-#include "tariff/v1/ranking.pb.h"
-
 namespace tariff {
 namespace {
 
@@ -50,6 +48,14 @@ bool HasTooManyParts(std::string_view request) {
   int cost = 0;
   AddCost(input, *v1::RankRequest::descriptor(), cost);
   return cost > kMostCost;
+}
+
+size_t Footprint(std::string_view bytes, const v1::RankRequest& request) {
+  const bool has_parts = request.has_report() || request.has_estimate() || request.has_own_refusals();
+  const size_t worth_counting = has_parts ? 256 : 2 << 10;
+  return bytes.size() > worth_counting + request.payload().size()
+             ? std::max(bytes.size(), request.SpaceUsedLong())
+             : bytes.size();
 }
 
 bool ReachesPayload(std::string_view beginning) {

@@ -1,5 +1,6 @@
 #include "tariff/policy/lineage.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -162,6 +163,15 @@ TEST_F(Lineage, ABlindRestoreGivesUpOnlyEarlierChangesWhicheverReleaseMadeIt) {
       EXPECT_FALSE(Supersedes(*stored, *on_old_disk));
     }
   }
+}
+
+// Nothing tells this from a change that a cut-off region has held since before the restore.
+using KnownBugOfLineage = Lineage;
+TEST_F(KnownBugOfLineage, ABlindRestoreGivesUpALaterChangeIfAllClocksAreSetBack) {
+  const SnapshotPtr restored = Restore(first_);
+  unix_ms_ = 1;
+  const bool given_up = Supersedes(*restored, *Change(first_, &run_));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(given_up), "given_up");
 }
 
 TEST_F(Lineage, ANodeOfTheFourthReleaseKeepsAChangeThatFollowedARestore) {

@@ -1,9 +1,12 @@
 // Operators' restores that are late, doubled, failed, or timed by wrong clocks.
-#include <map>
+#include <gtest/gtest-spi.h>
+
 #include <set>
+#include <tuple>
 
 #include "control/folders.h"
 #include "control/small_fleet.h"
+#include "tariff/control/doubted_floors.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/lineage.h"
 #include "tariff/policy/succession.h"
@@ -336,6 +339,31 @@ TEST_F(CoordinatorsWithDisks, FullOnesAcknowledgeNoChangeButHoldUpNone) {
   EXPECT_FALSE(*acknowledged);
   full = false;
   EXPECT_TRUE(Ask(request).has_changed());
+}
+
+TEST_F(CoordinatorsWithDisks, DoubtTheFloorsInThemWhenTheyRefillAnEmptyStore) {
+  SetBudget(0.5);
+  store().Rewind(0);
+  Restart(AllNodes());
+  RunFor(3s);
+  EXPECT_TRUE(HasStandIns(store().versions().at(0)->state()));
+}
+
+// To the half that starts first, this looks like a sound store and colleagues that are gone for good.
+using KnownBugOfFolders = CoordinatorsWithDisks;
+TEST_F(KnownBugOfFolders, HalfThatMissedAChangeServeWithoutItIfTheStoreHasLostIt) {
+  const size_t old_disk = store().versions().size();
+  for (const int index : {0, 1}) engine().Kill(coordinators_[index]);
+  ASSERT_NE(SetBudget(0.5), 0);
+  store().Rewind(old_disk);
+  Restart(AllNodes());
+  for (const int index : {2, 3}) engine().Kill(coordinators_[index]);
+  RunFor(5s);
+  const double serving = Metric(Kind::kHost, "tariff_serving");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving, 0), "serving");
+  for (const int index : {2, 3}) engine().Start(coordinators_[index]);
+  RunFor(5s);
+  EXPECT_EQ(StoredBudget(), 0.5);
 }
 
 class DisksInTurmoil : public CoordinatorsWithDisks, public testing::WithParamInterface<int> {};

@@ -153,10 +153,11 @@ wire::State Refill::Refilled(const Snapshot& kept) const {
   const Version stored = store_.Behind().value_or(Version{});
   wire::State state = RestoredState(kept.state(), Version{Number(Highest()) + kLostVersions});
   CarryLineage(kept.state(), state);
-  // Another planner has leased meanwhile, or plans may have followed the change that a coordinator saved.
-  if (store_.last_read() &&
-      (store_.last_read()->plan().epoch() > kept.plan().epoch() || kept.version() == store_.recalled()))
-    DoubtFloors(store_.last_read()->policy(), state);
+  // Another planner has leased meanwhile, or the copy may be from a folder that lacks the last plans.
+  const SnapshotPtr& found = store_.last_read();
+  if ((found && found->plan().epoch() > kept.plan().epoch()) || kept.version() == store_.recalled() ||
+      (config_.load && !quorum_.caught_up()))
+    DoubtFloors(found ? found->policy() : kept.policy(), state);
   EnterInHistory(
       state, config_.name,
       absl::StrCat("refilled from the coordinator's version ", Number(kept.version()), "; the store had ",

@@ -1,0 +1,34 @@
+# Bugs of the control plane that have no fix
+
+Each of these has two runs that look the same to every node in reach, and call for opposite acts. So a design can only choose which run to get wrong. All were argued on paper, and each has a test that is expected to fail.
+
+## A change waits while over half of the coordinators are down
+
+Let one coordinator of three release a change alone. It and its region are then cut off, the store stops, and a host that had the change restarts and reaches the other two.
+They see what they would see if the first had died with no change made. If they answer, the host's version falls. If they do not, no node can restart while the store and any one coordinator are down.
+A fleet that [never answered then](bugs/control-plane-waits.md) refused 63% of its requests in one scenario, so we let the change wait. Test: `*AChangeWaits*`.
+
+## Half of an even number of coordinators can miss a lost change
+
+An independent, model-run check found this. One of two coordinators is down while the other acknowledges a cap. Every node restarts, the store has an old disk, and the second coordinator is late.
+The first sees a sound store, a folder that agrees with it, and a silent colleague. It sees the same after any plain restart while its colleague is down, and the fleet must then serve.
+The other way out is to acknowledge only with a majority, but a fleet of two regions could then set no cap while one was lost. So hosts serve without the cap until the second returns and refills the store.
+With an odd number any two halves meet, and this cannot happen. Test: `KnownBugOfFolders.*`.
+
+## A node that outlasts the lineage is taken for a fork
+
+A router returns with a change from any of the runs that there have ever been. The coordinators must tell that from a change of a run which the store has lost.
+Runs have random ids, since a store that goes back would repeat any counter. To know them all takes room that grows without end, and a version is limited to 1 MiB.
+So some limit must exist, and beyond it either a lost change is dropped unseen, or a sound node is named. We name it. Test: `KnownBugOfLostVersions.ARouter*`.
+
+## A coordinator that lists itself starts no fleet
+
+Its only peer's address leads to itself, and the store is empty. Either it is alone, or a name server gives its address for a colleague's, as when a pod has taken over another's address, and that colleague holds the only copy of the policy.
+To start would replace that policy, so it waits, and commands name the address. Test: `KnownBugOfPeerLists.*`.
+
+## Elsewhere
+
+- [A blind restore, with all clocks set back](marks-and-lineage.md#what-a-restore-gives-up).
+- [A reboot beside a lost member that takes half of the coordinators](bugs/a-reboot-beside-a-lost-member-stopped-the-store.md).
+- [A revoked signature, with neither the store nor folders](bugs/a-restarted-coordinator-did-not-sign-again.md#what-is-left).
+- [Stolen and shared keys](stolen-keys.md).

@@ -58,6 +58,8 @@ absl::StatusOr<LastVersion> LastVersion::Open(const fs::path& folder, const std:
   }
   const std::string why = absl::StrCat("cannot write to ", disk.folder_.string(), ": ", error.message());
   if (!folder.empty()) return absl::InvalidArgumentError("--data: " + why);
+  // One that has turned read-only may hold the only copy of a change.
+  if (disk.LastFleet() != 0) return disk;
   spdlog::warn("{}; give --data a folder, or a change that etcd loses may go unnoticed", why);
   return LastVersion();
 }

@@ -46,6 +46,10 @@ void ScenarioFlags::AddTo(CLI::App& command) {
       .add_option("--random-churn", random_churn,
                   "Add replaced nodes, unexpected hosts and spells without a planner, drawn from this seed")
       ->check(seeds);
+  command
+      .add_option("--lasting-faults", lasting_faults,
+                  "For one such seed in four, leave some faults in place to the end")
+      ->check(seeds);
   command.add_option("--gateways", gateways, "At least this many in the fleet")
       ->check(CLI::Range(1, 100'000));
   command.add_option("--gateway-rate", gateway_rate, "A gateway for each so many requests a second")
@@ -92,6 +96,7 @@ absl::StatusOr<lab::Scenario> ScenarioFlags::Read() const {
   if (random_faults) lab::AddRandomFaults(scenario, *random_faults);
   if (random_pressure) lab::AddRandomPressure(scenario, *random_pressure);
   if (random_churn) lab::AddRandomChurn(scenario, *random_churn);
+  if (lasting_faults) lab::LeaveFaultsInPlace(scenario, *lasting_faults);
   // Scaling can leave what no file may say.
   return lab::ParseScenario(lab::FormatScenario(scenario), "the adjusted scenario");
 }

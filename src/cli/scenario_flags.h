@@ -16,6 +16,7 @@ struct ScenarioFlags {
   std::optional<uint64_t> random_faults;
   std::optional<uint64_t> random_pressure;
   std::optional<uint64_t> random_churn;
+  std::optional<uint64_t> lasting_faults;
   std::optional<int> gateways;
   std::optional<int> gateway_rate;
   std::optional<int> cell_hosts;

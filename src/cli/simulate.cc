@@ -98,7 +98,8 @@ Played PlayRoles(const Scenario& scenario, const Flags& flags, std::vector<lab::
 }
 
 // The run's figures, with the checker's verdict if it was asked for.
-absl::StatusOr<Json> Simulate(const Scenario& scenario, Flags flags, lab::sim::Progress& progress) {
+absl::StatusOr<Json> Simulate(Scenario scenario, Flags flags, lab::sim::Progress& progress) {
+  scenario.separate_machines = flags.options.machines == lab::sim::Machines::kSeparate;
   const absl::StatusOr<lab::Parts> parts = lab::MakeParts(flags.allocator, &scenario);
   if (!parts.ok()) return parts.status();
   if (absl::Status playable = lab::CheckPlayable(scenario, parts->abilities); !playable.ok()) return playable;
@@ -175,7 +176,7 @@ absl::Status RunSeeds(const Scenario& base, const Flags& flags) {
     Flags own = flags;
     own.check = true;
     const uint64_t seed = first + index;
-    own.scenario.seed = own.scenario.random_faults = seed;
+    own.scenario.seed = own.scenario.random_faults = own.scenario.lasting_faults = seed;
     if (flags.churn) own.scenario.random_churn = seed;
     if (presses) own.scenario.random_pressure = seed;
     const absl::StatusOr<Scenario> scenario = own.scenario.Read();
@@ -192,10 +193,11 @@ absl::Status RunSeeds(const Scenario& base, const Flags& flags) {
   });
   for (const auto& [figure, total] : totals) std::cerr << fmt::format("total {}: {:.12g}\n", figure, total);
   if (broken.empty()) return absl::OkStatus();
-  return absl::InternalError(fmt::format(
-      "{} of {} seeds broke a promise: {}\nReplay one with --seed N --random-faults N{}{} --check.",
-      broken.size(), count, fmt::join(broken, " "), presses ? " --random-pressure N" : "",
-      flags.churn ? " --random-churn N" : ""));
+  return absl::InternalError(
+      fmt::format("{} of {} seeds broke a promise: {}\nReplay one with --seed N --random-faults N{}{} "
+                  "--lasting-faults N --check.",
+                  broken.size(), count, fmt::join(broken, " "), presses ? " --random-pressure N" : "",
+                  flags.churn ? " --random-churn N" : ""));
 }
 
 absl::Status Run(Flags flags) {
@@ -228,7 +230,7 @@ void AddSimulate(CLI::App& lab) {
       .add_option("--seeds", flags->seeds,
                   "FIRST..LAST: check a run with random faults for each seed, a line each")
       ->excludes("--out", "--series", "--seed", "--random-faults", "--random-pressure", "--random-churn",
-                 "--explain");
+                 "--lasting-faults", "--explain");
   command.add_flag("--churn", flags->churn, "Each of those seeds adds random churn too")->needs("--seeds");
   command.add_option("--allocator", flags->allocator, lab::DescribeAllocators())->capture_default_str();
   command

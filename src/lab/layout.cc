@@ -36,11 +36,6 @@ void AddStore(const Scenario& scenario, Layout& layout) {
   for (int m = 0; m < members; ++m) AddNode(scenario, layout, Node::Kind::kStore, m % regions, m / regions);
 }
 
-int CellCount(const Scenario& scenario, int region) {
-  const std::vector<int>& hosts = scenario.regions[region].hosts;
-  return (std::reduce(hosts.begin(), hosts.end()) + scenario.cell_hosts - 1) / scenario.cell_hosts;
-}
-
 void AddRelays(const Scenario& scenario, int region, Layout& layout) {
   const int pairs = (CellCount(scenario, region) + scenario.relay_cells - 1) / scenario.relay_cells;
   for (int n = 0; pairs > 1 && n < 2 * pairs; ++n) AddNode(scenario, layout, Node::Kind::kRelay, region, n);
@@ -82,6 +77,11 @@ void AddHosts(const Scenario& scenario, int region, Layout& layout) {
 }
 
 }  // namespace
+
+int CellCount(const Scenario& scenario, int region) {
+  const std::vector<int>& hosts = scenario.regions[region].hosts;
+  return (std::reduce(hosts.begin(), hosts.end()) + scenario.cell_hosts - 1) / scenario.cell_hosts;
+}
 
 std::string Node::OwnName() const {
   const std::string first = kind == Kind::kHost ? std::to_string(number) : name;

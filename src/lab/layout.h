@@ -52,6 +52,8 @@ struct Cell {
   std::vector<NodeId> hosts;     // by class, then number
 };
 
+int CellCount(const Scenario& scenario, int region);
+
 // Which nodes a scenario's fleet has.
 struct Layout {
   explicit Layout(const Scenario& scenario);

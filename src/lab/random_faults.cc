@@ -24,6 +24,9 @@ constexpr double kPileUpShare = 0.35;
 constexpr double kChurnShare = 0.3;
 // Longer than a planner's tenure and a matcher's lease together.
 constexpr Duration kShortestDarkSpell = 8s;
+// Of the runs, and of the faults in such a run.
+constexpr double kLastingRunShare = 0.25;
+constexpr double kLastingFaultShare = 0.4;
 
 class Dice {
  public:
@@ -250,6 +253,15 @@ void AddRandomChurn(Scenario& scenario, uint64_t seed) {
   if (dice.Chance(kChurnShare)) dice.Replacements(events);
   if (dice.Chance(kChurnShare)) dice.DarkSpell(events);
   scenario.excuse_outages = true;
+}
+
+void LeaveFaultsInPlace(Scenario& scenario, uint64_t seed) {
+  Dice dice(scenario, Random::Mix(~seed));
+  if (!dice.Chance(kLastingRunShare)) return;
+  for (Event& event : scenario.events) {
+    if (event.IsFault() && dice.Chance(kLastingFaultShare))
+      event.end = std::max(event.end, scenario.duration - 1ms);
+  }
 }
 
 }  // namespace tariff::lab

@@ -173,6 +173,9 @@ struct Scenario {
   // Faults may together leave users no way to a host, or a change no way to a region. If set, the checker
   // reports what follows from that, and does not blame the fleet for it.
   bool excuse_outages = false;
+  // Each cell ran on a machine of its own, so the checker asks more of a squeezed fleet. The simulator sets
+  // it.
+  bool separate_machines = false;
   std::vector<Product> products{Product{}};  // never empty
   std::vector<HardwareClass> classes;
   std::vector<Surface> surfaces;

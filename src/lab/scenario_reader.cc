@@ -336,6 +336,7 @@ Scenario ReadTop(const toml::table& root) {
   scenario.clock_skew = ToDuration(table.Number("clock_skew_s", kSeconds, 0));
   scenario.clock_drift = table.Number("clock_drift", {0, 0.5}, 0);
   scenario.excuse_outages = table.Flag("excuse_outages");
+  scenario.separate_machines = table.Flag("separate_machines");
   scenario.handoffs = table.Flag("handoffs");
   scenario.payload_bytes = static_cast<int>(table.Integer("payload_bytes", 0, kMaxPayloadBytes, 0));
   scenario.value_model =

@@ -138,6 +138,7 @@ std::string FormatScenario(const Scenario& scenario) {
   if (scenario.clock_skew != Duration::zero()) lines.Time("clock_skew_s", scenario.clock_skew);
   if (scenario.clock_drift != 0) lines.Add("clock_drift = {}", scenario.clock_drift);
   if (scenario.excuse_outages) lines.Add("excuse_outages = true");
+  if (scenario.separate_machines) lines.Add("separate_machines = true");
   if (scenario.payload_bytes != 0) lines.Add("payload_bytes = {}", scenario.payload_bytes);
   if (scenario.value_model != Scenario::ValueModel::kExact) {
     lines.Word("value_model", kValueModelWords, scenario.value_model);

@@ -136,6 +136,104 @@ TEST_F(Doctored, OfTwoShortagesTheGraverIsChargedAndKeepsItsLimit) {
   EXPECT_THAT(Broken(), ElementsAre("refused_by_worst_pressure"));
 }
 
+TEST_F(Doctored, EachMachineOwesItsAnswersInASqueeze) {
+  const std::string squeeze = "[[events]]\nat_s = 9\nfor_s = 3\ndo = 'squeeze'\ncores = 0.05\n";
+  const auto broken_on_nine_machines = [&](const std::string& events) {
+    AddEvents(events);
+    run_.scenario.cell_hosts = 1;
+    run_.scenario.separate_machines = true;
+    return Broken();
+  };
+  RefuseBetween(9s, 9700ms, v1::Refusal::NO_TIME);
+  EXPECT_THAT(broken_on_nine_machines(squeeze), IsEmpty());
+  EXPECT_THAT(broken_on_nine_machines(squeeze + "fraction = 0.2"), ElementsAre("refused_by_worst_pressure"));
+  RefuseBetween(9s, 12s, v1::Refusal::NO_TIME);
+  EXPECT_THAT(broken_on_nine_machines(squeeze), ElementsAre("refused_by_worst_pressure"));
+}
+
+TEST_F(Doctored, ALongSqueezeCannotSaveUpForAnOutage) {
+  AddEvents("[[events]]\nat_s = 1\nfor_s = 12\ndo = 'squeeze'\ncores = 0.4");
+  RefuseBetween(9s, 11s, v1::Refusal::NO_TIME);
+  EXPECT_THAT(Broken(), ElementsAre("refused_by_worst_pressure"));
+}
+
+TEST_F(Doctored, ASevereSqueezeExcusesNoLongOutageThoughFewAnswersAreOwed) {
+  AddEvents("[[events]]\nat_s = 5\nfor_s = 5\ndo = 'squeeze'\ncores = 0.1");
+  RefuseBetween(5s, 6s, v1::Refusal::NO_TIME);
+  EXPECT_THAT(Broken(), IsEmpty());
+  RefuseBetween(5s, 10s, v1::Refusal::NO_TIME);
+  EXPECT_THAT(Broken(), ElementsAre("refused_by_worst_pressure"));
+}
+
+TEST_F(Doctored, OverlappingFaultsEachHaveTheirLimitAndNoMore) {
+  const std::string kill = "[[events]]\ndo = 'kill'\nrole = 'router'\nfraction = 0.3\nat_s = ";
+  AddEvents(kill + "5\n" + kill + "5.2\n" + kill + "3\n");
+  for (const double at : {5.5, 5.6}) run_.Refuse(run_.AnswerAt(at), v1::Refusal::NO_TIME);
+  EXPECT_THAT(Broken(), IsEmpty());
+  run_.Refuse(run_.AnswerAt(5.7), v1::Refusal::NO_TIME);
+  EXPECT_THAT(Broken(), ElementsAre("refused_by_worst_fault"));
+}
+
+TEST_F(Doctored, AShortageElsewhereTakesOnlyTheRefusalsThatMetIt) {
+  AddEvents(
+      "[[events]]\nat_s = 9\nfor_s = 3\ndo = 'squeeze'\nregion = 'west'\ncores = 0.1\n"
+      "[[events]]\nat_s = 10\ndo = 'kill'\nrole = 'router'\nfraction = 0.3");
+  const auto broken_if_refused_in = [&](int region) {
+    for (RecordRow& row : run_.record) {
+      if (row.request.origin != 0 || row.request.due / 100ms != 105) continue;
+      run_.Refuse(row, v1::Refusal::NO_TIME);
+      row.host.region = region;
+    }
+    return Broken();
+  };
+  EXPECT_THAT(broken_if_refused_in(0), ElementsAre("refused_by_worst_fault"));
+  EXPECT_THAT(broken_if_refused_in(1), IsEmpty());
+}
+
+TEST_F(Doctored, AShortageAlsoStrikesUsersWhoCanReachNoOtherRegion) {
+  const std::string events =
+      "[[events]]\nat_s = 10\nfor_s = 3\ndo = 'squeeze'\nregion = 'west'\ncores = 0.3\n"
+      "[[events]]\nat_s = 8.5\ndo = 'kill'\nrole = 'router'\nregion = 'east'\n";
+  RefuseBetween(10s, 11s, v1::Refusal::UNREACHABLE);
+  AddEvents(events + "fraction = 0.5");
+  EXPECT_THAT(Broken(), Contains("refused_by_worst_pressure"));
+  AddEvents(events);
+  EXPECT_THAT(Broken(), Not(Contains("refused_by_worst_pressure")));
+  RefuseBetween(10s, 13s, v1::Refusal::UNREACHABLE);
+  EXPECT_THAT(Broken(), Contains("refused_by_worst_pressure"));
+}
+
+TEST_F(Doctored, StallsKeepTheirLimitBesideABriefOverload) {
+  const std::string slow = "[[events]]\nat_s = 9.3\nfor_s = 0.2\ndo = 'slow'\nfactor = 0.1\n";
+  const std::string stall = "[[events]]\nat_s = 9\nfor_s = 1\ndo = 'stall'\nlength_ms = [10, 40]\nshare = ";
+  RefuseBetween(9100ms, 9700ms, v1::Refusal::NO_TIME);
+  AddEvents(slow + stall + "0.7");
+  EXPECT_THAT(Broken(), Not(Contains(HasSubstr("refused"))));
+  AddEvents(slow + stall + "0.01");
+  EXPECT_THAT(Broken(), Contains("refused_by_worst_pressure"));
+}
+
+TEST_F(Doctored, RefusalsThatOutlastEveryFaultFailTheRunAndAreNamed) {
+  AddRandomEvents("[[events]]\nat_s = 9\nfor_s = 2\ndo = 'kill'\nrole = 'router'");
+  RefuseBetween(9s, 12500ms, v1::Refusal::NO_TIME);
+  EXPECT_EQ(run_.Judged().Figure("refused_at_the_end"), std::nullopt);
+  RefuseBetween(9s, 14s, v1::Refusal::NO_TIME);
+  EXPECT_THAT(Broken(), Contains("refused_without_cause"));
+  EXPECT_GT(run_.Judged().Figure("refused_at_the_end"), 700);
+}
+
+TEST(PacketLoss, OnLinksThatTheFleetDoesNotHaveExcusesNothing) {
+  HonestRun run(ParseScenario(R"(
+      seed = 1
+      duration_s = 6
+      warmup_s = 1
+      regions.east = { hosts = { gen2 = 5 }, rate = 400 }
+      events = [{ at_s = 2, do = "isolate", role = "router", from = "other_regions", loss = 0.3 }])")
+                    .value());
+  run.Refuse(run.AnswerAt(4), v1::Refusal::NO_TIME);
+  EXPECT_THAT(run.Judged().broken, ElementsAre("refused_without_cause"));
+}
+
 TEST_F(Doctored, UsersWithNoRegionInReachMayBeRefused) {
   AddEvents("[[events]]\nat_s = 9\ndo = 'kill'\nrole = 'router'\nfor_s = 2");
   RefuseBetween(9s, 11s, v1::Refusal::UNREACHABLE);

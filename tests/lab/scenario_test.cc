@@ -98,5 +98,19 @@ TEST(RandomFaults, AreValidAndOverBeforeTheEnd) {
   }
 }
 
+TEST(RandomFaults, AboutOneRunInFourLeavesSomeInPlaceUntilTheTrafficEnds) {
+  int lasting = 0;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    Scenario scenario = Small();
+    AddRandomFaults(scenario, seed);
+    LeaveFaultsInPlace(scenario, seed);
+    ASSERT_TRUE(ParseScenario(FormatScenario(scenario)).ok()) << seed;
+    lasting += std::ranges::any_of(scenario.events, [&](const Event& event) {
+      return event.IsFault() && event.ActiveAt(scenario.duration - 10ms);
+    });
+  }
+  EXPECT_NEAR(lasting, 70, 25);
+}
+
 }  // namespace
 }  // namespace tariff::lab

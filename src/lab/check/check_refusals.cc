@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "absl/strings/str_format.h"
+#include "lab/check/charges.h"
 #include "lab/check/findings.h"
 #include "lab/check/request_audit.h"
 #include "lab/check/second_market.h"
@@ -14,10 +15,6 @@ namespace {
 
 using summary::Refusals;
 
-// Of a run's requests.
-constexpr double kMostByOneFault = 1e-4;
-// Of the requests that would be lost if each were one packet, sent once.
-constexpr double kMostByPacketLoss = 0.1;
 // A tenth of a second is an outage if this share of a region's users are refused.
 constexpr double kOutageShare = 0.5;
 
@@ -56,7 +53,8 @@ class BriefOverloads {
 
   // How many they may cost in all: what would leave the least goodput.
   double MostRefused() {
-    double most = 0;
+    if (most_) return *most_;
+    double& most = most_.emplace(0);
     for (int tenth = 0; tenth < evidence_.fleet.Periods(kTenth); ++tenth) {
       const std::optional<double> fit = Near(tenth);
       if (!fit) continue;
@@ -77,6 +75,7 @@ class BriefOverloads {
 
   const Evidence& evidence_;
   std::map<int, std::optional<double>> known_;  // by tenth
+  std::optional<double> most_;
 };
 
 class Causes {
@@ -123,20 +122,28 @@ class Causes {
 struct Tally {
   ByCause refused{};
   std::map<uint32_t, double> by_reason;
-  std::map<int, double> by_fault;  // those of kFault, kPacketLoss and kPressure
   std::map<std::pair<int, int>, ByCause> by_origin_tenth;
 };
 
-Tally Count(const Evidence& evidence, Causes causes, Findings& findings) {
+Tally Count(const Evidence& evidence, Causes causes, BriefOverloads& brief_overloads, Charges& charges,
+            Findings& findings) {
+  std::vector<Refusals> in_order(evidence.summary.refusals().begin(), evidence.summary.refusals().end());
+  std::ranges::stable_sort(in_order, {}, &Refusals::tenth);
   Tally tally;
-  for (const Refusals& refusals : evidence.summary.refusals()) {
-    const Cause cause = causes.Of(refusals);
+  for (const Refusals& refusals : in_order) {
+    Cause cause = causes.Of(refusals);
     const auto count = static_cast<double>(refusals.count());
+    // What fits in a brief overload is worked out for hosts that have all their processor time.
+    if (cause == kBriefOverload && refusals.fault() >= 0 &&
+        evidence.scenario.events[refusals.fault()].IsPressure() &&
+        charges.Explains(evidence.scenario.events[refusals.fault()], refusals) &&
+        tally.refused[kBriefOverload] + count > brief_overloads.MostRefused())
+      cause = kPressure;
     const int origin = evidence.fleet.OriginOfCrowd(static_cast<int>(refusals.crowd()));
     tally.refused[cause] += count;
     tally.by_reason[refusals.reason()] += count;
     tally.by_origin_tenth[{origin, refusals.tenth()}][cause] += count;
-    if (cause >= kFault && cause <= kPressure) tally.by_fault[refusals.fault()] += count;
+    if (cause >= kFault && cause <= kPressure) charges.Add(refusals);
     const auto describe = [&] {
       return At(
           absl::StrFormat("%d of %s's users got %s", refusals.count(), evidence.scenario.regions[origin].name,
@@ -148,45 +155,13 @@ Tally Count(const Evidence& evidence, Causes causes, Findings& findings) {
   return tally;
 }
 
-// Those of the users whose region the fault is in, or of all, from a deadline before it to a second after.
-// With `served` a second, only those beyond that.
-double RequestsAround(const Evidence& evidence, const Event& fault, double served = 0) {
-  const Scenario& scenario = evidence.scenario;
-  const Duration end = std::min(fault.end, scenario.duration - kSecond) + kSecond;
-  double requests = 0;
-  for (Duration at = fault.at - scenario.deadline; at < end; at += kTenth) {
-    double rate = 0;
-    for (int origin = 0; origin < scenario.region_count(); ++origin)
-      rate += fault.region.value_or(origin) == origin ? scenario.regions[origin].RateAt(Seconds(at)) : 0;
-    requests += std::max(0.0, rate - served) * Seconds(kTenth);
-  }
-  return requests;
-}
-
-// What a fault that goes on striking may cost, beyond what any fault may.
-double MostRefused(const Evidence& evidence, const Event& fault) {
-  if (fault.kind == Event::Kind::kSqueeze)
-    return RequestsAround(evidence, fault, kLeastAnswersACore * fault.cores);
-  const double share =
-      fault.kind == Event::Kind::kStall ? fault.stalls.share : kMostByPacketLoss * fault.loss;
-  return share * RequestsAround(evidence, fault);
-}
-
-void CheckFaults(const Evidence& evidence, const Tally& tally, double requests, Findings& findings) {
-  const double by_any = kMostByOneFault * requests;
-  for (const auto& [index, refused] : tally.by_fault) {
-    const Event& fault = evidence.scenario.events[index];
-    const auto describe = [&, event = index] { return At(absl::StrFormat("event %d", event), fault.at); };
-    if (fault.IsPressure() || fault.loss < 1) {
-      findings.Peak(fault.IsPressure() ? "refused_by_worst_pressure" : "refused_by_worst_loss",
-                    refused / (by_any + MostRefused(evidence, fault)), describe);
-    } else {
-      findings.Peak("refused_by_worst_fault", refused, describe);
-    }
-  }
-  findings.AtMost("refused_by_worst_fault", by_any);
-  findings.AtMost("refused_by_worst_loss", 1);
-  findings.AtMost("refused_by_worst_pressure", 1);
+// Those of the run's last second that nothing excuses. The run is then too short to show their harm.
+double RefusedAtTheEnd(const Evidence& evidence, const Tally& tally, const Charges& charges) {
+  const int from = std::max(0, evidence.fleet.Periods(kTenth) - kTenths);
+  double refused = charges.ExcessFrom(from);
+  for (const auto& [key, by_cause] : tally.by_origin_tenth)
+    refused += key.second >= from ? by_cause[kNoCause] : 0;
+  return refused;
 }
 
 // An outage is put down to the cause of most of its refusals. Those under a second apart are listed as one.
@@ -227,7 +202,9 @@ void NoteOutages(const Evidence& evidence, const Tally& tally, Findings& finding
 
 void CheckRefusals(const Evidence& evidence, Scores seconds, double requests, Findings& findings) {
   BriefOverloads brief_overloads(evidence);
-  const Tally tally = Count(evidence, Causes(evidence.scenario, seconds, brief_overloads), findings);
+  Charges charges(evidence, requests);
+  const Tally tally = Count(evidence, Causes(evidence.scenario, seconds, brief_overloads), brief_overloads,
+                            charges, findings);
   findings.Note("refused", std::reduce(tally.refused.begin(), tally.refused.end()));
   for (const Cause cause : {kOverload, kNoWay, kFault, kPacketLoss, kPressure}) {
     if (tally.refused[cause] > 0)
@@ -237,7 +214,9 @@ void CheckRefusals(const Evidence& evidence, Scores seconds, double requests, Fi
     findings.AtMost("refused_in_brief_overload", brief_overloads.MostRefused());
   findings.AtMost("refused_by_client_stall", kMostByClientStall * requests);
   findings.AtMost("refused_without_cause");
-  CheckFaults(evidence, tally, requests, findings);
+  charges.Check(findings);
+  if (const double refused = RefusedAtTheEnd(evidence, tally, charges); refused > 0)
+    findings.Note("refused_at_the_end", refused);
   for (const auto& [reason, count] : tally.by_reason)
     findings.Note("refused_as_" + std::string(kReasonNames[reason]), count);
   NoteOutages(evidence, tally, findings);

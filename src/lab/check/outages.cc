@@ -1,6 +1,7 @@
 #include "lab/check/outages.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "lab/timeline.h"
@@ -63,13 +64,26 @@ bool Starved(const Scenario& scenario, int region, int second) {
   });
 }
 
+double ExcusedByPressure(const Scenario& scenario, const Event& event, double rate) {
+  if (event.kind != Event::Kind::kSqueeze)
+    return event.kind == Event::Kind::kStall ? event.stalls.share * rate : 0;
+  const double each = kLeastAnswersACore * event.cores;
+  if (!scenario.separate_machines) return std::max(0.0, rate - each);
+  double machines = 0;
+  double struck = 0;
+  for (int region = 0; region < scenario.region_count(); ++region) {
+    if (event.region.value_or(region) != region) continue;
+    machines += CellCount(scenario, region);
+    struck += std::ceil(event.fraction * CellCount(scenario, region));
+  }
+  return std::max(0.0, machines > 0 ? struck * (rate / machines - each) : rate - each);
+}
+
 double ShareExcused(const Scenario& scenario, const Event& event, Duration time) {
-  if (event.kind != Event::Kind::kSqueeze) return event.kind == Event::Kind::kStall ? event.stalls.share : 0;
   double rate = 0;
   for (int origin = 0; origin < scenario.region_count(); ++origin)
     rate += event.region.value_or(origin) == origin ? scenario.regions[origin].RateAt(Seconds(time)) : 0;
-  const double served = kLeastAnswersACore * event.cores;
-  return rate > served ? 1 - served / rate : 0;
+  return rate > 0 ? ExcusedByPressure(scenario, event, rate) / rate : 0;
 }
 
 double ServedUnderPressure(const Scenario& scenario, int second, double requests,
@@ -77,8 +91,7 @@ double ServedUnderPressure(const Scenario& scenario, int second, double requests
   for (const Event& event : scenario.events) {
     if (!StarvesIn(scenario, event, second)) continue;
     const double struck = requests * (event.region ? part_of(*event.region) : 1);
-    requests -= event.kind == Event::Kind::kSqueeze ? std::max(0.0, struck - kLeastAnswersACore * event.cores)
-                                                    : struck * event.stalls.share;
+    requests -= ExcusedByPressure(scenario, event, struck);
   }
   return requests;
 }

@@ -8,8 +8,8 @@
 
 namespace tariff::lab::check {
 
-// However short of processor time, a fleet answers this many a second for each core that one machine has
-// left. That is under half of what it takes at full depth.
+// However short of processor time, a machine answers this many a second for each core that it has left. That
+// is under half of what it takes at full depth.
 constexpr double kLeastAnswersACore = 1000;
 
 // Whether the event leaves processes so little time that it can cost answers with this deadline. Brief stalls
@@ -17,8 +17,9 @@ constexpr double kLeastAnswersACore = 1000;
 bool Starves(const Event& event, Duration deadline);
 // Whether one such touches the region in the second, or ended in the second before.
 bool Starved(const Scenario& scenario, int region, int second);
-// The share of the requests that it strikes at that time which a stall or a squeeze excuses. 0 for other
-// events.
+// How many of `rate` requests a second to its regions a stall or a squeeze excuses. 0 for other events.
+double ExcusedByPressure(const Scenario& scenario, const Event& event, double rate);
+// The same as a share, of those regions' own users at that time.
 double ShareExcused(const Scenario& scenario, const Event& event, Duration time);
 // How many of a second's `requests` must still be answered under those events. One in a region excuses only
 // that region's part of them.

@@ -17,6 +17,17 @@ int SecondOf(const RecordRow& row) { return static_cast<int>(row.request.due / k
 
 }  // namespace
 
+bool MayExplain(const Scenario& scenario, const Event& event, int reason, Duration sent, Duration deadline) {
+  if (!event.IsFault() && !Starves(event, deadline)) return false;
+  if (event.kind == Event::Kind::kIsolate &&
+      (event.from == Event::From::kControl ||
+       (event.from == Event::From::kOtherRegions && scenario.region_count() == 1)))
+    return false;
+  if (event.role == Event::Role::kControl || event.role == Event::Role::kStore) return false;
+  if (event.role == Event::Role::kHost && ByClient(reason)) return false;
+  return sent >= event.at - deadline && sent - kSecond < (GoesOnStriking(event) ? event.end : event.at);
+}
+
 RequestAudit::RequestAudit(const Fleet& fleet, const Outages& outages, const Samples& samples,
                            Summary& summary)
     : fleet_(fleet),
@@ -137,9 +148,8 @@ void RequestAudit::AddRefusal(const RecordRow& row) {
   ++refusals_[kind];
 }
 
-// A fault of nodes that carry requests explains refusals for a second. Packet loss and a shortage of
-// processor time do so for as long as they last, too. Of two shortages the graver is charged, or adding a
-// slight one would fail a run that refuses no more for it.
+// The likeliest of the events that may explain it, which is charged first. Of two shortages that is the
+// graver.
 int RequestAudit::FaultBehind(const RecordRow& row) const {
   const auto rank = [&](const Event& event) {
     // Pressure elsewhere must not hide a fault's refusals from the fault's tighter limit.
@@ -151,12 +161,7 @@ int RequestAudit::FaultBehind(const RecordRow& row) const {
   int found = -1;
   for (int index = 0; index < std::ssize(scenario_.events); ++index) {
     const Event& fault = scenario_.events[index];
-    if (!fault.IsFault() && !Starves(fault, deadline)) continue;
-    if (fault.kind == Event::Kind::kIsolate && fault.from == Event::From::kControl) continue;
-    if (fault.role == Event::Role::kControl || fault.role == Event::Role::kStore) continue;
-    if (fault.role == Event::Role::kHost && ByClient(row.reason)) continue;
-    const Duration last = fault.IsPressure() || fault.loss < 1 ? fault.end : fault.at;
-    if (row.request.due < fault.at - deadline || row.request.due - kSecond >= last) continue;
+    if (!MayExplain(scenario_, fault, row.reason, row.request.due, deadline)) continue;
     if (found < 0 || rank(fault) > rank(scenario_.events[found])) found = index;
   }
   return found;

@@ -17,6 +17,12 @@ inline bool ByFleet(int reason) {
 }
 inline bool ByClient(int reason) { return reason == v1::Refusal::UNREACHABLE; }
 
+// Packet loss and a shortage of processor time cost requests for as long as they last.
+inline bool GoesOnStriking(const Event& event) { return event.IsPressure() || event.loss < 1; }
+// Whether the event can be why a request that was sent then was refused. One that strikes nodes which carry
+// requests can for a second, which counts from its end if it goes on striking.
+bool MayExplain(const Scenario& scenario, const Event& event, int reason, Duration sent, Duration deadline);
+
 // Checks and counts what clients saw, one request at a time.
 class RequestAudit {
  public:

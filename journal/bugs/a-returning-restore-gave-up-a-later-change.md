@@ -8,6 +8,8 @@
 
 **Fix.** A restore gives up only what it names. Only one whose coordinators cannot know the last change also gives up others, and [not those that came after it](../marks-and-lineage.md#what-a-restore-gives-up).
 
+A check of this fix found that a restore named only the last 16 runs, which the old rule had hidden. A coordinator that returned with an earlier one stopped all changes. It now names as many as a lineage holds.
+
 **Cost.** A node that was out of reach with a lost change needs another `tariff policy restore` when it returns.
 
 **Tests.** `ReturningRestore.*`, `Lineage.ARestoreAccountsForEarlierChanges*` with its assertion back, and `Lineage.ABlindRestore*`.

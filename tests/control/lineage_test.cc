@@ -174,6 +174,20 @@ TEST_F(KnownBugOfLineage, ABlindRestoreGivesUpALaterChangeIfAllClocksAreSetBack)
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(given_up), "given_up");
 }
 
+TEST_F(Lineage, ARestoreNamesAsManyRunsAsALineageHoldsAndKeepsItsOwn) {
+  SnapshotPtr other = Change(first_, &run_);
+  const SnapshotPtr oldest = other;
+  for (int restarts = 0; restarts < 2 * kRememberedRuns; ++restarts) {
+    run_ = {};
+    other = Change(other, &run_);
+    if (restarts == kRememberedRuns - 3) {
+      EXPECT_TRUE(AccountsFor(*Restore(first_, other), *oldest));
+    }
+  }
+  const SnapshotPtr kept = Change(first_, &run_);
+  for (const SnapshotPtr& held : {kept, other}) EXPECT_TRUE(AccountsFor(*Restore(kept, other), *held));
+}
+
 TEST_F(Lineage, ANodeOfTheFourthReleaseKeepsAChangeThatFollowedARestore) {
   const auto tip = [](const SnapshotPtr& held) {
     wire::LineageTip stated = TipOf(held->state());

@@ -323,6 +323,7 @@ TEST_F(CoordinatorsWithDisks, NoHostsVersionFallsThoughOnlyPlansWereLost) {
   Restart(AllNodes());
   for (int step = 0; step < 1000 && Metric(Kind::kHost, "tariff_serving") < 6; ++step) RunFor(10ms);
   EXPECT_GE(Metric(Kind::kHost, "tariff_version") / 6, static_cast<double>(Number(released)));
+  EXPECT_THAT(store().newest()->state().change().summary(), HasSubstr("refilled"));
 }
 
 TEST_F(CoordinatorsWithDisks, FullOnesAcknowledgeNoChangeButHoldUpNone) {

@@ -209,10 +209,14 @@ void GiveUp(const wire::State& other, wire::State& restore) {
   for (const uint64_t digest : other.lineage().given_up_claims())
     Remember(digest, *restore.mutable_lineage()->mutable_given_up_claims());
   Note(LastBlindRestore(other), *restore.mutable_lineage());
-  // The restored history's own runs must not be crowded out.
-  const std::vector<Link> runs = Runs(other.lineage());
-  for (const Link& run : std::span(runs).last(std::min<size_t>(runs.size(), kRememberedRuns / 4))) {
-    if (DescentOf(restore, run) == Descent::kNo) Enter(run, *restore.mutable_lineage());
+  const std::vector<Link> own = Runs(restore.lineage());
+  const auto name = [&](const Link& run) {
+    if (DescentOf(restore, run) != Descent::kYes) Enter(run, *restore.mutable_lineage());
+  };
+  std::ranges::for_each(Runs(other.lineage()), name);
+  // The latest runs that only the restored history has must not be crowded out.
+  for (const Link& run : std::span(own).last(std::min<size_t>(own.size(), kRememberedRuns / 2))) {
+    if (&run == &own.back() || DescentOf(other, run) == Descent::kNo) Enter(run, *restore.mutable_lineage());
   }
   GiveUp(TipOf(other), restore);
 }

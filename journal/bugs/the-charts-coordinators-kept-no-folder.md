@@ -17,6 +17,6 @@ That same rule stands in the way of the upgrade from 0.4.0:
 | Replace it from a hook. | All of a region's coordinators would stop unasked, and for good in a cluster without a storage class. |
 | Ask the operator to delete it once. | Taken. With a guarded store, which does not go back by itself, the upgrade works without that too. |
 
-**Cost.** A volume for each coordinator, and one step in the upgrade.
+**Cost.** A volume for each coordinator, and one step in the upgrade, and in a rollback of it.
 
 **Tests.** `test_coordinators_that_were_installed_without_volumes*` and `test_the_stores_members_change_only*`.

@@ -15,6 +15,7 @@ Real processes on four cores of a busy machine, with a ranker patched to answer 
 | before | 25, 14 | 3, 1 |
 | after | 2, 0 | 5, 10 |
 
-- **What is left.** The host and the gateway still copy the payload in one turn. Answers on one gRPC stream stay in order, so a caller's own requests wait behind its large answer.
+- **Later,** a gRPC call took over a payload of 1 MiB or more without a copy (`ByteQueue::Adopt`).
+- **What is left.** A host and a proxy still copy the payload in one turn, and so does a gateway that sends a baseline ahead. Answers on one gRPC stream stay in order, so a caller's own requests wait behind its large answer.
 - **Cost.** Two more types of frame, and one field.
-- **Tests.** `LongAnswersTest.*`. `KnownBugOfLongAnswers.*` is expected to fail, and shows the gateway's copy.
+- **Tests.** `LongAnswersTest.*`, `GrpcTest.ALongAnswer*`. `KnownBugOfLongAnswers.*` is expected to fail, and shows the proxy's copy.

@@ -7,7 +7,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import grpc
@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 
 from harness import BIN, wait_for
+from known_bug import known_bug, promise
 from model_fleet import ONE_SCORER, TWO_SCORERS, ModelFleet, api  # noqa: F401
 
 LARGEST_BATCH = 100
@@ -272,6 +273,22 @@ def test_a_value_that_fails_a_servers_whole_batch_is_only_its_own_requests_error
     with ThreadPoolExecutor(2) as pool:
         for _ in range(15):
             assert all(pool.map(ask, range(2)))
+
+
+@known_bug("a machine's hosts prove requests bad one at a time, with four calls each")
+def test_a_burst_of_bad_requests_gets_none_refused(shop, server):
+    shop.describe(server.scorer("first", f"batch_items = {LARGEST_BATCH}\nserver_calls = 2"))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    # One call for each would take under half of the deadline.
+    server.on_call = lambda _, texts, __: b"forbidden" in texts and time.sleep(0.1)
+
+    def is_refused(text):
+        with suppress(grpc.RpcError):
+            return shop.call([1], x=[0, 0], text=[text]).HasField("refusal")
+
+    with ThreadPoolExecutor(16) as pool:
+        promise(not any(pool.map(is_refused, ["forbidden"] * 12 + ["sound"] * 4)), "a request was refused")
 
 
 def test_a_request_that_brings_servers_down_takes_three_at_most(shop, messages):

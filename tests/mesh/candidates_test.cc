@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <google/protobuf/util/message_differencer.h>
+#include <gtest/gtest-spi.h>
 
 #include "absl/status/statusor.h"
 #include "host_node/parse.h"
@@ -38,6 +39,15 @@ TEST(Candidates, ReachTheHostAsTheyWereSent) {
                            "context { key: 'u' value { strings: 'a' } } }"}) {
     ExpectArrives(BytesOf(text), text);
   }
+}
+
+// A host's main thread builds all of that, at an allocation for each string.
+TEST(KnownBugOfCandidates, TinyStringsCostAHostManyTimesTheirSize) {
+  v1::RankRequest request;
+  v1::Values& words = (*request.mutable_candidates()->mutable_context())["words"];
+  for (int word = 0; word < 250'000; ++word) words.add_strings("a");
+  const size_t built = Deliver(request.SerializeAsString()).value().SpaceUsedLong();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(built, 4 * request.ByteSizeLong()), "built");
 }
 
 TEST(Candidates, ThatComeInPartsAreMerged) {

@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <asio/ip/tcp.hpp>
 #include <string>
+#include <vector>
 
 namespace tariff {
 namespace {
@@ -35,6 +37,26 @@ TEST(ArrivalMarks, APauseInALongBacklogIsNotItsEnd) {
   EXPECT_FALSE(marks.OnEmpty(/*mid_record=*/true));
   EXPECT_TRUE(marks.OnEmpty(/*mid_record=*/false));
   EXPECT_TRUE(marks.OnEmpty(/*mid_record=*/true));
+}
+
+// The levels are those of a real socket with 50 KB in it, which frees its memory only now and then.
+TEST(ArrivalMarks, AStallLeavesASocketThatIsNeverEmptyNoOlderThanItsQueue) {
+  constexpr uint64_t kRead = 10'000;
+  constexpr size_t kQueuedReads = 5;
+  for (size_t stall = 40; stall < 48; ++stall) {
+    ArrivalMarks marks;
+    Time now{1s};
+    Time dated = now;
+    std::vector<Time> sent(kQueuedReads, now);
+    for (size_t at = 0; at < 150; ++at) {
+      now += at == stall ? 100ms : 1ms;
+      marks.Mark(now, {kQueuedReads * kRead, (kQueuedReads + at % 8) * kRead, 128 << 10});
+      dated = std::max(dated, marks.OnRead(kRead));
+      sent.push_back(now);
+      ASSERT_LE(dated, sent[at]);
+      ASSERT_GE(dated, sent[at - std::min(at, 6 * kQueuedReads)]) << stall << " " << at;
+    }
+  }
 }
 
 }  // namespace

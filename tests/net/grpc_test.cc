@@ -1,6 +1,5 @@
 #include <gtest/gtest-spi.h>
 
-#include <ctime>
 #include <random>
 #include <thread>
 
@@ -58,29 +57,54 @@ TEST_F(GrpcTest, AUnaryCallGetsOnlyTheFinalResponseAndLeavesNothing) {
   EXPECT_EQ(gateway_.board.size(), 0);
 }
 
+TEST_F(GrpcTest, ALongAnswerArrivesWithAllItsFields) {
+  wire::Message answer = Answer(Request(7, 3 << 20));
+  answer.mutable_response()->set_received(1);
+  answer.mutable_response()->mutable_answer()->add_items(5);
+  answer.mutable_response()->mutable_answer()->set_warning("long");
+  gateway_.on_message = [&](LinkId link, const wire::Message&) {
+    wire::Message copy = answer;
+    copy.mutable_response()->mutable_answer()->mutable_payload()->reserve(16 << 20);
+    gateway_.board.Send(link, std::move(copy));
+  };
+  EXPECT_TRUE(Rank(Request(7)).value().SerializeAsString() == answer.response().SerializeAsString());
+  const auto connection = GrpcConnection::Dial(loop_, address_, as_client_);
+  const auto call = Start(*connection, kRankStreamMethod);
+  for (int sent = 0; sent < 2; ++sent) call->Write(Request(7));
+  ASSERT_TRUE(RunUntil([&] { return call->responses == 2; }));
+  EXPECT_TRUE(call->last.SerializeAsString() == answer.response().SerializeAsString());
+}
+
+TEST_F(GrpcTest, ALongAnswerIsSentFromWhereItLies) {
+  gateway_.on_message = [&](LinkId link, const wire::Message&) {
+    wire::Message answer = Answer(Request(1, 15 << 20));
+    char& last = answer.mutable_response()->mutable_answer()->mutable_payload()->back();
+    gateway_.board.Send(link, std::move(answer));
+    last = '!';
+  };
+  EXPECT_EQ(Rank(Request(1)).value().answer().payload().back(), '!');
+}
+
 using KnownBugOfLongAnswers = GrpcTest;
 
 // Between nodes an answer goes in parts of the smaller size.
-TEST_F(KnownBugOfLongAnswers, OneHoldsTheGatewaysThreadWhileItIsCopiedWhole) {
+TEST_F(KnownBugOfLongAnswers, OneHoldsAProxysThreadWhileItIsCopiedWhole) {
+  End proxy(loop_, RankStreamDialler(as_client_));
+  proxy.board.Dial(address_);
+  ASSERT_TRUE(RunUntil([&] { return !proxy.opened.empty() && !gateway_.opened.empty(); }));
   const auto least_time = [&](size_t bytes) {
-    std::clock_t least = CLOCKS_PER_SEC * 60;
-    gateway_.on_message = [&](LinkId link, const wire::Message&) {
-      wire::Message answer = Answer(Request(1, bytes));
-      const std::clock_t began = std::clock();
-      gateway_.board.Send(link, std::move(answer));
-      least = std::min(least, std::clock() - began);
-    };
-    const auto connection = GrpcConnection::Dial(loop_, address_, as_client_);
-    for (int run = 0; run < 5; ++run) {
-      const size_t calls = gateway_.messages.size();
-      Start(*connection, kRankStreamMethod)->Write(Request(1));
-      EXPECT_TRUE(RunUntil([&] { return gateway_.messages.size() > calls; }));
+    Duration least = Duration::max();
+    proxy.on_message = [&](LinkId, const wire::Message&) { least = std::min(least, Now() - proxy.latest); };
+    for (int run = 0; run < 3; ++run) {
+      proxy.messages.clear();
+      gateway_.board.Send(gateway_.opened[0], Answer(Request(1, bytes)));
+      EXPECT_TRUE(RunUntil([&] { return !proxy.messages.empty(); }));
     }
-    gateway_.on_message = nullptr;
+    proxy.on_message = nullptr;
     return least;
   };
-  const std::clock_t part = least_time(256 << 10);
-  const std::clock_t whole = least_time(15 << 20);
+  const Duration part = least_time(256 << 10);
+  const Duration whole = least_time(15 << 20);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(whole, 3 * part), "whole");
 }
 
@@ -128,7 +152,13 @@ TEST_F(GrpcTest, ARequestOnASocketThatIsNeverEmptyIsNoOlderThanItsQueue) {
   ASSERT_TRUE(RunUntil([&] { return dated.size() >= kRequests; }));
   gateway_.on_message = nullptr;
   size_t too_old = 0;
-  for (size_t at = kRequests / 2; at < kRequests; ++at) too_old += dated[at] < sent[at - 6 * kQueue] ? 1 : 0;
+  // A machine that takes 50 ms over one buffer makes a long backlog of it. ArrivalMarks has the tests of
+  // those.
+  for (size_t at = 3 * kQueue, judged_from = kRequests / 2; at < kRequests; ++at) {
+    if (sent[at + kQueue] - sent[at - 2 * kQueue] >= 50ms)
+      judged_from = std::max(judged_from, at + 8 * kQueue);
+    too_old += at >= judged_from && dated[at] < sent[at - 6 * kQueue] ? 1 : 0;
+  }
   EXPECT_EQ(too_old, 0);
 }
 

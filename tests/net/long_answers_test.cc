@@ -101,5 +101,16 @@ TEST_F(LongAnswersTest, AreRefusedBeyondWhatALinkMayHold) {
                                    std::pair(3, kLong)));
 }
 
+TEST_F(LongAnswersTest, AreRefusedBeyondTheMemoryOfTheirReceiver) {
+  const auto memory = std::make_shared<LinkMemory>([] { return size_t{4} << 20; });
+  matcher_.board.set_link_memory(memory);
+  Connect();
+  Answer(1, kLong);
+  Answer(2, 3 << 20);
+  Answer(3, 3 << 20);
+  EXPECT_THAT(Await(), ElementsAre(std::pair(1, 0), std::pair(2, 3 << 20), std::pair(3, 3 << 20)));
+  EXPECT_EQ(memory->held(), 0);
+}
+
 }  // namespace
 }  // namespace tariff

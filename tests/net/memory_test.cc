@@ -1,8 +1,10 @@
+#include <asio/ip/tcp.hpp>
 #include <list>
 
 #include "absl/strings/str_cat.h"
 #include "net/calls.h"
 #include "net/harness.h"
+#include "tariff/net/frame_link.h"
 #include "tariff/net/grpc_front.h"
 #include "tariff/net/grpc_link.h"
 
@@ -80,6 +82,23 @@ TEST_F(MemoryTest, HeldAnswersShareTheCapAndLeaveRoomForRequests) {
     EXPECT_TRUE(IsAnswered(200'000));
     held.clear();
   }
+}
+
+TEST_F(MemoryTest, ALinkWhosePeerDoesNotReadEndsWithinTheCap) {
+  End gateway(loop_, FrameDialler({}));
+  const GrpcFront front(gateway.board, kCapMb);
+  asio::io_context context;
+  const asio::ip::tcp::acceptor paused(context, {asio::ip::address_v4::loopback(), 0});
+  const std::string address = absl::StrCat("127.0.0.1:", paused.local_endpoint().port());
+  const LinkId busy = gateway.board.Dial(address);
+  const LinkId quiet = gateway.board.Dial(address);
+  ASSERT_TRUE(RunUntil([&] { return gateway.opened.size() == 2; }));
+  wire::Message work;
+  *work.mutable_work()->mutable_request() = Request(1, 1 << 20);
+  for (size_t sent = 0; sent < kCapMb; ++sent) gateway.board.SendCopy(busy, work);
+  gateway.board.SendCopy(quiet, work);
+  ASSERT_TRUE(RunUntil([&] { return !gateway.closed.empty(); }));
+  EXPECT_THAT(gateway.closed, testing::ElementsAre(busy));
 }
 
 TEST_F(MemoryTest, UnfinishedUploadsOnManyConnectionsShareOneCap) {

@@ -86,7 +86,12 @@ void DropRepeats(v1::Candidates& candidates) {
   for (int position = 0; position < candidates.ids_size(); ++position) {
     if (seen.insert(candidates.ids(position)).second) firsts.push_back(position);
   }
-  if (std::ssize(firsts) < candidates.ids_size()) candidates = Select(candidates, firsts);
+  if (std::ssize(firsts) == candidates.ids_size()) return;
+  // The context may be long, so it is not copied.
+  v1::Candidates aside;
+  aside.mutable_context()->swap(*candidates.mutable_context());
+  candidates = Select(candidates, firsts);
+  candidates.mutable_context()->swap(*aside.mutable_context());
 }
 
 template <class List>

@@ -26,14 +26,20 @@ int AnswerItems(const Shelf::Stock& stock, const std::string& product) {
   return own != stock.products_answer_items.end() ? own->second : stock.answer_items;
 }
 
+using Features = google::protobuf::Map<std::string, v1::Values>;
+
+void CopyOnce(const std::string& name, const Features& from, Features& to) {
+  if (const auto found = from.find(name); found != from.end() && !to.contains(name)) to[name] = found->second;
+}
+
 class ModelRanking final : public Ranking {
  public:
   ModelRanking(const v1::RankRequest& request, const Catalog& catalog, const Shelf::Stock& stock)
       : catalog_(catalog),
-        candidates_(request.candidates()),
         answer_items_(request.answer_items() > 0 ? request.answer_items()
                                                  : AnswerItems(stock, catalog.product())),
         scorers_(catalog.scorer_count()) {
+    *candidates_.mutable_ids() = request.candidates().ids();
     Warn(UnreadCandidates(catalog, candidates_.ids_size()));
   }
 
@@ -180,6 +186,12 @@ class ModelRanking final : public Ranking {
   };
 
   Bound BindTo(const Shelf::VersionPtr& model, const v1::RankRequest& request) {
+    for (const Input& input : model->mapping.inputs()) {
+      for (const std::string& name : input.features) {
+        CopyOnce(name, request.candidates().features(), *candidates_.mutable_features());
+        CopyOnce(name, request.candidates().context(), *candidates_.mutable_context());
+      }
+    }
     Bound bound{model, model->mapping.FindFeed(request, candidates_)};
     if (bound.feed.ok()) model->used_at = Now();
     return bound;
@@ -233,6 +245,7 @@ class ModelRanking final : public Ranking {
   }
 
   const Catalog& catalog_;
+  // With only the features that its models read.
   v1::Candidates candidates_;
   size_t answer_items_;
   std::string left_out_;

@@ -1,5 +1,8 @@
 #include "tariff/net/byte_queue.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <new>
 #include <utility>
@@ -10,17 +13,36 @@ namespace {
 // A new piece has room for as much as already waits, up to this. So little is unused.
 constexpr size_t kPieceBytes = 8 << 10;
 
+// A string may have megabytes to spare, in pages that an earlier use has touched and that nobody counts.
+void ReleaseSpareRoom(std::string& bytes) {
+  const auto page = static_cast<size_t>(getpagesize());
+  void* spare = bytes.data() + bytes.size() + 1;
+  size_t room = bytes.capacity() - bytes.size();
+  if (std::align(page, page, spare, room) != nullptr) madvise(spare, room / page * page, MADV_DONTNEED);
+}
+
 }  // namespace
 
 void ByteQueue::Append(std::string_view bytes) { bytes.copy(Extend(bytes.size()).data(), bytes.size()); }
 
+void ByteQueue::Adopt(std::string bytes) {
+  if (bytes.empty()) return;
+  ReleaseSpareRoom(bytes);
+  Piece& piece = AddPiece(0);
+  size_ += piece.end = piece.capacity = bytes.size();
+  piece.adopted = std::make_unique<std::string>(std::move(bytes));
+}
+
+ByteQueue::Piece& ByteQueue::AddPiece(size_t capacity) {
+  auto* piece = new (operator new(sizeof(Piece) + capacity)) Piece{.capacity = capacity};
+  last_ = (last_ != nullptr ? last_->next : first_) = piece;
+  return *piece;
+}
+
 std::span<char> ByteQueue::Extend(size_t bytes) {
   if (bytes == 0) return {};
-  if (last_ == nullptr || last_->capacity - last_->end < bytes) {
-    const size_t capacity = bytes > kPieceBytes / 4 ? bytes : std::clamp(size_, bytes, kPieceBytes);
-    auto* piece = new (operator new(sizeof(Piece) + capacity)) Piece{.capacity = capacity};
-    last_ = (last_ != nullptr ? last_->next : first_) = piece;
-  }
+  if (last_ == nullptr || last_->capacity - last_->end < bytes)
+    AddPiece(bytes > kPieceBytes / 4 ? bytes : std::clamp(size_, bytes, kPieceBytes));
   size_ += bytes;
   return {last_->bytes() + std::exchange(last_->end, last_->end + bytes), bytes};
 }
@@ -36,7 +58,9 @@ void ByteQueue::Drop(size_t bytes) {
   size_ -= bytes;
   while (first_ != nullptr && bytes >= first_->end - first_->begin) {
     bytes -= first_->end - first_->begin;
-    operator delete(std::exchange(first_, first_->next));
+    Piece* gone = std::exchange(first_, first_->next);
+    std::destroy_at(gone);
+    operator delete(gone);
   }
   if (first_ != nullptr) first_->begin += bytes;
   if (first_ == nullptr) last_ = nullptr;

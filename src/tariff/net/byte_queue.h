@@ -3,7 +3,9 @@
 #include <sys/uio.h>
 
 #include <cstddef>
+#include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 
 namespace tariff {
@@ -20,6 +22,8 @@ class ByteQueue {
   ~ByteQueue() { Drop(size_); }
 
   void Append(std::string_view bytes);
+  // The same without a copy.
+  void Adopt(std::string bytes);
   // Adds this many bytes in one piece, for the caller to fill in.
   std::span<char> Extend(size_t bytes);
   // Points `pieces` at the first bytes, and returns how many of them it used.
@@ -29,19 +33,24 @@ class ByteQueue {
   size_t Take(std::span<char> into);
 
   size_t size() const { return size_; }
+  // A piece is freed only once all of it has gone.
+  size_t held() const { return size_ + (first_ != nullptr ? first_->begin : 0); }
   bool empty() const { return size_ == 0; }
 
  private:
-  // Its bytes follow it in the same allocation. Those from `begin` to `end` wait, and there are some.
+  // Its bytes follow it in the same allocation, unless they were adopted. Those from `begin` to `end` wait,
+  // and there are some.
   struct Piece {
-    char* bytes() { return reinterpret_cast<char*>(this + 1); }
+    char* bytes() { return adopted ? adopted->data() : reinterpret_cast<char*>(this + 1); }
 
     Piece* next = nullptr;
     size_t begin = 0;
     size_t end = 0;
     size_t capacity = 0;
+    std::unique_ptr<std::string> adopted{};
   };
 
+  Piece& AddPiece(size_t capacity);
   void Swap(ByteQueue& other);
 
   // It owns them all.

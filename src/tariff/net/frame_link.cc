@@ -127,7 +127,12 @@ class FrameLink final : public Link, Stream::Handler {
     board_.role().OnOpen(now, id_, peer);
   }
 
-  void OnFlush(Time now) override { long_answers_.Write(now, *stream_); }
+  void OnFlush(Time now) override {
+    long_answers_.Write(now, *stream_);
+    unsent_memory_.Set(stream_->Blocked() ? stream_->Unsent() : 0);
+    if (unsent_memory_.OverLimit() && unsent_memory_.AtLeastAverage())
+      OnEnd(now, "the peer does not keep up, and memory is short");
+  }
 
   void OnBytes(Time now, std::string_view bytes) override {
     const auto deliver = [&](uint8_t type, std::string_view body) {
@@ -153,13 +158,7 @@ class FrameLink final : public Link, Stream::Handler {
       payload_.clear();
       return stream_->ReadBeside(size, payload_);
     }
-    if (type == kPartFrame) {
-      if (parts_.size() + body.size() > kMaxFrameBytes) return OnEnd(now, "an answer's parts are too large");
-      // Pages that stay unused cost nothing, and growing would copy.
-      parts_.reserve(kMaxFrameBytes);
-      parts_.append(body);
-      return;
-    }
+    if (type == kPartFrame) return OnPart(now, body);
     ++frames_read_;
     if (type == kStateFrame || type == kSliceFrame) {
       absl::StatusOr<SnapshotPtr> snapshot = board_.states().Read(type, body, peer_tables_);
@@ -173,9 +172,10 @@ class FrameLink final : public Link, Stream::Handler {
     wire::Message message;
     if (!ParseAroundItems(body, message) && !ParseIntoSpares(body, message))
       return OnEnd(now, "malformed message");
-    if (type == kAfterPartsFrame && !parts_.empty()) {
+    if (type == kAfterPartsFrame && (!parts_.empty() || parts_dropped_)) {
       if (!message.reply().has_answer()) return OnEnd(now, "parts without an answer");
-      message.mutable_reply()->mutable_answer()->set_payload(std::exchange(parts_, {}));
+      message.mutable_reply()->mutable_answer()->set_payload(TakeParts());
+      if (std::exchange(parts_dropped_, false)) message = RefusalInPlaceOf(message.reply());
     }
     if (!payload_.empty()) {
       if (!message.has_work()) return OnEnd(now, "a payload without a request");
@@ -187,6 +187,22 @@ class FrameLink final : public Link, Stream::Handler {
     }
     if (process_) OnHeard(now);
     board_.Deliver(now, id_, std::move(message));
+  }
+
+  void OnPart(Time now, std::string_view part) {
+    if (parts_dropped_) return;
+    if (parts_.size() + part.size() > kMaxFrameBytes) return OnEnd(now, "an answer's parts are too large");
+    // Pages that stay unused cost nothing, and growing would copy.
+    parts_.reserve(kMaxFrameBytes);
+    parts_.append(part);
+    parts_memory_.Set(parts_.size());
+    parts_dropped_ = parts_memory_.OverLimit();
+    if (parts_dropped_) TakeParts();
+  }
+
+  std::string TakeParts() {
+    parts_memory_.Set(0);
+    return std::exchange(parts_, {});
   }
 
   void OnNotice(Time now, std::string_view body) {
@@ -250,6 +266,10 @@ class FrameLink final : public Link, Stream::Handler {
   std::string payload_;
   LongAnswers long_answers_;
   std::string parts_;
+  // There was no memory for the answer that is arriving.
+  bool parts_dropped_ = false;
+  LinkMemory::Account parts_memory_{board_.link_memory()};
+  LinkMemory::Account unsent_memory_{board_.link_memory()};
   uint64_t frames_read_ = 0;
   uint64_t peer_tables_ = 0;
   // The name in the peer's hello.

@@ -183,9 +183,24 @@ struct GrpcConnection::Callbacks {
 };
 
 void GrpcCall::Write(const google::protobuf::MessageLite& message) {
+  Queue([&] {
+    WriteFrame(output_.Extend(kFrameHeaderBytes + message.ByteSizeLong()), kUncompressed, message);
+  });
+}
+
+void GrpcCall::Write(std::string_view head, std::string tail) {
+  Queue([&] {
+    std::string beginning;
+    AppendFrameHeader(beginning, kUncompressed, head.size() + tail.size());
+    output_.Append(beginning.append(head));
+    output_.Adopt(std::move(tail));
+  });
+}
+
+void GrpcCall::Queue(absl::FunctionRef<void()> append) {
   if (connection_ == nullptr || finished_) return;
   const bool pushed = responding_ && !output_.empty();
-  WriteFrame(output_.Extend(kFrameHeaderBytes + message.ByteSizeLong()), kUncompressed, message);
+  append();
   connection_->Account(*this);
   pushed ? connection_->FlushSoon() : connection_->Push(*this);
 }
@@ -454,7 +469,7 @@ void GrpcConnection::Reset(GrpcCall& call, uint32_t error) {
 
 void GrpcConnection::Account(GrpcCall& call) {
   held_ -= call.held_;
-  call.held_ = call.output_.size() + call.deframer_.held() + (call.cancelled_ ? 0 : kCallBytes);
+  call.held_ = call.output_.held() + call.deframer_.held() + (call.cancelled_ ? 0 : kCallBytes);
   held_ += call.held_;
 }
 

@@ -33,6 +33,8 @@ class GrpcCall {
   virtual ~GrpcCall() = default;
 
   void Write(const google::protobuf::MessageLite& message);
+  // One message, already serialized. Its `tail` is not copied.
+  void Write(std::string_view head, std::string tail);
   // Follows what was written. A server ends the call with `status`; a client only stops sending.
   void Finish(absl::Status status = absl::OkStatus());
   void Cancel();
@@ -74,6 +76,8 @@ class GrpcCall {
 
  private:
   friend class GrpcConnection;
+
+  void Queue(absl::FunctionRef<void()> append);
 
   GrpcConnection* connection_ = nullptr;
   int32_t id_ = 0;

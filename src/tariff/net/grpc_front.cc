@@ -1,5 +1,6 @@
 #include "tariff/net/grpc_front.h"
 
+#include <algorithm>
 #include <functional>
 #include <mutex>
 #include <queue>
@@ -27,10 +28,17 @@ struct GrpcFront::Shared {
                 .protocol = "h2",
                 .caller = true} {}
 
+  size_t LeftForLinks() const {
+    const size_t used = connections * kConnectionBytes + *requests + *buffered;
+    return 4 * quarter - std::clamp(used, 2 * quarter, 4 * quarter);
+  }
+
   const size_t quarter;
   const StreamOptions options;
   const SharedSum::Total requests = SharedSum::NewTotal();
   const SharedSum::Total buffered = SharedSum::NewTotal();
+  std::atomic<size_t> connections = 0;
+  LinkMemory links{[this] { return LeftForLinks(); }};
   std::mutex mutex;
   std::vector<GrpcFront*> fronts;
 };
@@ -46,11 +54,13 @@ GrpcFront::GrpcFront(Switchboard& board, std::shared_ptr<Shared> shared)
       services_(board.loop(), [&board] { return board.attached() && board.role().Serving(); }),
       listener_(std::make_unique<Listener>(board.loop(), shared_->options,
                                            std::bind_front(&GrpcFront::Accept, this))) {
+  board.set_link_memory({shared_, &shared_->links});
   const std::lock_guard lock(shared_->mutex);
   shared_->fronts.push_back(this);
 }
 
 GrpcFront::~GrpcFront() {
+  shared_->connections -= connections_.size();
   const std::lock_guard lock(shared_->mutex);
   std::erase(shared_->fronts, this);
 }
@@ -74,10 +84,12 @@ void GrpcFront::Accept(std::unique_ptr<Stream> stream) {
     return services_.Serve(method);
   };
   const auto connection = std::make_shared<GrpcConnection>(
-      std::move(stream),
-      GrpcConnection::Server{route, [this](ptrdiff_t change) { OnHeld(change); },
-                             [this](GrpcConnection* ended) { connections_.erase(ended); }});
+      std::move(stream), GrpcConnection::Server{route, [this](ptrdiff_t change) { OnHeld(change); },
+                                                [this](GrpcConnection* ended) {
+                                                  shared_->connections -= connections_.erase(ended);
+                                                }});
   connections_.emplace(connection.get(), connection);
+  ++shared_->connections;
 }
 
 void GrpcFront::OnHeld(ptrdiff_t change) {

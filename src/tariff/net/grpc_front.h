@@ -23,7 +23,8 @@ inline constexpr size_t kDefaultCallerMemoryMb = 1536;
 //   a quarter  for calls, and their unfinished and unread messages; past it, whoever holds the most loses
 //   half
 //
-// The fronts of a process's threads share that cap.
+// The switchboard's links may take what those leave unused, up to a half; see LinkMemory. The fronts of a
+// process's threads share the cap.
 class GrpcFront {
  public:
   // What they have in common. Any thread may hold it.

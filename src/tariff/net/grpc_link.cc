@@ -1,8 +1,10 @@
 #include "tariff/net/grpc_link.h"
 
 #include <google/protobuf/unknown_field_set.h>
+#include <google/protobuf/wire_format_lite.h>
 
 #include <algorithm>
+#include <array>
 
 #include "tariff/mesh/candidates.h"
 #include "tariff/mesh/spares.h"
@@ -42,11 +44,41 @@ v1::RankResponse TooMany(const v1::RankRequest& request) {
   return response;
 }
 
+void AppendFieldHead(int field, size_t length, std::string& out) {
+  using google::protobuf::internal::WireFormatLite;
+  std::array<uint8_t, 16> head{};
+  uint8_t* end =
+      WireFormatLite::WriteTagToArray(field, WireFormatLite::WIRETYPE_LENGTH_DELIMITED, head.data());
+  out.append(head.data(), google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(length, end));
+}
+
+// What comes before a payload of that size, if it ends the response. The answer has none of its own.
+std::string SerializeUpToPayload(v1::RankResponse response, size_t size) {
+  std::string answer = response.answer().SerializeAsString();
+  AppendFieldHead(v1::Answer::kPayloadFieldNumber, size, answer);
+  response.clear_answer();
+  std::string head = response.SerializeAsString();
+  AppendFieldHead(v1::RankResponse::kAnswerFieldNumber, answer.size() + size, head);
+  return head + answer;
+}
+
 class ServedCall : public Link, public GrpcCall, public std::enable_shared_from_this<ServedCall> {
  public:
   ServedCall(Switchboard& board, const Credential& peer, RequestMemory::Account account)
       : board_(board), caller_{Credential::Kind::kClient, peer.name}, account_(std::move(account)) {}
 
+  void Send(const wire::Message& message) final {
+    if (message.has_response()) Respond(message.response(), {});
+  }
+  // Copying a long payload would hold up the thread's other requests.
+  void SendOwned(wire::Message&& message) final {
+    constexpr size_t kLongBytes = 1 << 20;
+    if (message.response().answer().payload().size() < kLongBytes) return Send(message);
+    v1::Answer& answer = *message.mutable_response()->mutable_answer();
+    std::string payload = std::move(*answer.mutable_payload());
+    answer.clear_payload();
+    Respond(message.response(), std::move(payload));
+  }
   void Close() override {
     open_ = false;
     Finish(absl::UnavailableError("the gateway closed the call"));
@@ -57,6 +89,14 @@ class ServedCall : public Link, public GrpcCall, public std::enable_shared_from_
   }
 
  protected:
+  // A `payload` that is not empty has been taken out of the response's answer.
+  virtual void Respond(const v1::RankResponse& response, std::string&& payload) = 0;
+  void WriteWith(const v1::RankResponse& response, std::string&& payload) {
+    if (payload.empty()) return Write(response);
+    const std::string head = SerializeUpToPayload(response, payload.size());
+    Write(head, std::move(payload));
+  }
+
   void Open(Time now) {
     if (!board_.attached()) return Close();
     id_ = board_.NextId();
@@ -121,15 +161,14 @@ class UnaryCall final : public ServedCall {
       : ServedCall(board, peer, std::move(account)),
         overdue_(board.loop(), [this](Time) { RefuseUnread(v1::Refusal::NO_TIME); }) {}
 
-  void Send(const wire::Message& message) override {
-    const v1::RankResponse& response = message.response();
-    if (!message.has_response() || !IsFinal(response)) return;
+ private:
+  void Respond(const v1::RankResponse& response, std::string&& payload) override {
+    if (!IsFinal(response)) return;
     if (response.has_error()) return Finish(absl::InvalidArgumentError(response.error()));
-    Write(response);
+    WriteWith(response, std::move(payload));
     Finish();
   }
 
- private:
   // A busy client sends a call's headers long before its message.
   void OnStart(Time /*now*/) override { started_ = arrived(); }
   void OnAwaited(Time now) override {
@@ -196,21 +235,20 @@ class StreamCall final : public ServedCall {
  public:
   using ServedCall::ServedCall;
 
-  void Send(const wire::Message& message) override {
-    if (!message.has_response()) return;
-    received_ = message.response().received();
+ private:
+  void Respond(const v1::RankResponse& response, std::string&& payload) override {
+    received_ = response.received();
     if (unseen_ == 0) {
-      Write(message.response());
+      WriteWith(response, std::move(payload));
     } else {
-      v1::RankResponse response = message.response();
-      response.set_received(received_ + unseen_);
-      Write(response);
+      v1::RankResponse counted = response;
+      counted.set_received(received_ + unseen_);
+      WriteWith(counted, std::move(payload));
     }
-    if (IsFinal(message.response())) Settle(message.response());
+    if (IsFinal(response)) Settle(response);
     FinishIfDone();
   }
 
- private:
   void OnStart(Time now) override { Open(now); }
 
   void OnMessage(Time now, std::string_view bytes) override {

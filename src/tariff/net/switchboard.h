@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "tariff/mesh/link_map.h"
+#include "tariff/net/link_memory.h"
 #include "tariff/net/loop.h"
 #include "tariff/net/roll.h"
 #include "tariff/net/state_frames.h"
@@ -68,6 +69,9 @@ class Switchboard final : public Network {
   Roll& roll() { return roll_; }
   StateFrames& states() { return states_; }
   size_t size() const { return links_.size(); }
+  // For links that are made from now on. Null for no limit.
+  void set_link_memory(std::shared_ptr<LinkMemory> memory) { link_memory_ = std::move(memory); }
+  const std::shared_ptr<LinkMemory>& link_memory() const { return link_memory_; }
 
  private:
   Loop& loop_;
@@ -75,6 +79,7 @@ class Switchboard final : public Network {
   std::unique_ptr<Notary> notary_;
   Roll roll_;
   StateFrames states_;
+  std::shared_ptr<LinkMemory> link_memory_;
   Role* role_ = nullptr;
   uint64_t last_id_ = 0;
   LinkMap<std::shared_ptr<Link>> links_;

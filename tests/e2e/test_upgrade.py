@@ -48,10 +48,23 @@ def await_full_spend(fleet):
 
 
 @pytest.fixture
-def fleet(request, tmp_path):
+def settings():
+    return ""
+
+
+# With a long deadline, a refusal is the upgrade's fault even on a busy machine.
+at_both_deadlines = pytest.mark.parametrize(
+    "settings",
+    [pytest.param("", id="180ms", marks=pytest.mark.quiet), pytest.param("deadline_ms = 1000\n", id="1s")],
+)
+
+
+@pytest.fixture
+def fleet(request, tmp_path, settings):
     """Checks afterwards that no second passed the cap."""
     released = RELEASES[getattr(request, "param", "0.3.0")]
-    with closing(Fleet(tmp_path, "fleet_budget = 0.5\n" + SMALL_FLEET, program=released)) as fleet:
+    scenario = "fleet_budget = 0.5\n" + settings + SMALL_FLEET
+    with closing(Fleet(tmp_path, scenario, program=released)) as fleet:
         for number, host in enumerate(fleet.find("host")):
             host.stop(signal.SIGTERM)
             host.command += ["--ledger", tmp_path / f"ledger-{number}"]
@@ -88,6 +101,7 @@ def test_the_changelogs_steps_lose_no_request(fleet):
 
 
 @pytest.mark.parametrize("fleet", RELEASES, indirect=True)
+@at_both_deadlines
 def test_an_upgrade_keeps_a_drain_and_refuses_under_one_percent(fleet):
     has_leases = fleet.program == RELEASES["0.4.0"]
     drained = fleet.find("host", "west")[0]
@@ -110,6 +124,7 @@ def test_an_upgrade_keeps_a_drain_and_refuses_under_one_percent(fleet):
 
 
 @pytest.mark.parametrize("fleet", ["0.4.0"], indirect=True)
+@at_both_deadlines
 def test_the_last_release_can_also_be_upgraded_from_its_hosts_inwards(fleet):
     with fleet.load() as rows:
         await_full_spend(fleet)

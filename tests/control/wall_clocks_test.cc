@@ -157,6 +157,17 @@ TEST_P(OverdueCap, BindsFromItsStartToItsEndWhereRoutersHearNoCoordinator) {
   EXPECT_GT(LanesSpentIn(3s), GetParam() == 1 ? 3.6 : 2);
 }
 
+TEST_F(OverdueCap, BindsUnderMatchersThatRestartWhileTheyHearNoCoordinator) {
+  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 9, 0).has_changed());
+  RunFor(1s);
+  CutRoutersFromCoordinators();
+  for (const NodeId matcher : All(Kind::kMatcher)) {
+    Restart({matcher});
+    RunFor(6s);
+  }
+  EXPECT_THAT(LanesSpentIn(2s), testing::AllOf(testing::Gt(2), testing::Le(1.05 * 3)));
+}
+
 TEST_F(OverdueCap, CountsHostsThatPauseOrStartWhileTheStoreIsDown) {
   const std::vector<NodeId> hosts = All(Kind::kHost);
   for (const NodeId host : {hosts[0], hosts[1]}) engine().Kill(host);

@@ -98,6 +98,7 @@ class Gateway final : public RouterRole {
   Duration WishedPeriod(Time now, const Peer& peer) const override;
   void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
     beat.set_reaches_control(ReachesControl(now));
+    beat.set_fleet_ms(FleetMs(now));
   }
   Time NextTick() const override {
     return std::min({calls_.dispatcher().NextWake(), streams_.NextPulse(), reports_.NextWake(),

@@ -40,31 +40,37 @@ bool RouterRole::IsApart(Time now) const {
                               [&](const Peer* peer) { return Leads(now, *peer) && !peer->beat.apart(); });
 }
 
-int64_t RouterRole::FleetMs(Time now) const {
+int64_t RouterRole::FleetMs(Time now) {
+  if (!snapshot() || !HasWaitingCap(snapshot()->policy())) {
+    fleet_epoch_.reset();
+    return 0;
+  }
+  int64_t latest_ms = 0;
+  for (const Peer* peer : fleet_epoch_ ? coordinators() : peers()) {
+    if (peer->IsFresh(now) && !peer->Is(wire::Hello::HOST))
+      latest_ms = std::max(latest_ms, std::min(peer->beat.fleet_ms(), kLatestMs));
+  }
+  if (latest_ms > 0) fleet_epoch_ = now - std::chrono::milliseconds(latest_ms);
   return fleet_epoch_ ? (now - *fleet_epoch_) / std::chrono::milliseconds(1) : 0;
 }
 
 float RouterRole::Ceiling(Time now) {
-  if (!snapshot() || !HasWaitingCap(snapshot()->policy())) {
-    fleet_epoch_.reset();
-    return ceiling_ = 0;
-  }
-  float lowest = 1;
-  int64_t latest_ms = 0;
+  const int64_t fleet_ms = FleetMs(now);
+  if (fleet_ms == 0) return ceiling_ = 0;
+  std::optional<float> lowest;
   for (const Peer* peer : coordinators()) {
     // One that lacks the last change may not know that its cap was called off.
-    if (!peer->IsFresh(now) || Number(peer->version) < snapshot()->state().change().version()) continue;
-    if (peer->beat.ceiling() > 0) lowest = std::min(lowest, peer->beat.ceiling());
-    latest_ms = std::max(latest_ms, std::min(peer->beat.fleet_ms(), kLatestMs));
+    if (peer->IsFresh(now) && peer->beat.fleet_ms() > 0 &&
+        Number(peer->version) >= snapshot()->state().change().version())
+      lowest = std::min(lowest.value_or(1), peer->beat.ceiling() > 0 ? peer->beat.ceiling() : 1);
   }
-  if (latest_ms > 0) {
-    fleet_epoch_ = now - std::chrono::milliseconds(latest_ms);
-    ceiling_ = lowest < 1 ? lowest : 0;
-  } else if (fleet_epoch_ && now >= ceiling_at_ + kBeatPeriod) {
+  if (lowest) {
+    ceiling_ = *lowest < 1 ? *lowest : 0;
+  } else if (now >= ceiling_at_ + kBeatPeriod) {
     ceiling_at_ = now;
     wire::FleetTime time;
-    time.set_reached_ms(FleetMs(now));
-    time.set_passed_ms(FleetMs(now));
+    time.set_reached_ms(fleet_ms);
+    time.set_passed_ms(fleet_ms);
     ceiling_ = CeilingsForOverdueCaps(time, snapshot()->policy(),
                                       CountedLanes(snapshot()->state()))[self().region()];
   }

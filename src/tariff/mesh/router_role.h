@@ -35,8 +35,9 @@ class RouterRole : public MeshRole {
   // The lowest `Beat.ceiling` of its coordinators, or 0. While it hears none, it works that out from their
   // last time.
   float Ceiling(Time now);
-  // The `Beat.fleet_ms` that Ceiling last saw, plus the time since. 0 if there was none.
-  int64_t FleetMs(Time now) const;
+  // The last `Beat.fleet_ms` of its coordinators, plus the time since. A router that has started without them
+  // takes a neighbour's. 0 if it has heard none, or no cap waits.
+  int64_t FleetMs(Time now);
   void Report(Time now, wire::Message& report);
   // The first half of that: it says which history the report's version is of.
   void Identify(wire::Message& report);

@@ -30,12 +30,12 @@ def change_flag(node, flag, value):
     node.command[node.command.index(flag) + 1] = value
 
 
-def list_hosts(fleet, count, *flags):
+def list_hosts(fleet, count):
     """Applies a policy whose one cell lists this many hosts."""
     cell = f"[cells.east-0]\nregion = 'east'\nmatchers = {fleet.addresses('matcher')}\n"
     cell += f"hosts = {{ gen2 = {count} }}\n"
     path = edited_policy(fleet, lambda text: re.sub("\nhosts = .*", "", text.partition("[cells.")[0]) + cell)
-    return fleet.tariff("policy", "apply", path, *flags, check=False)
+    return fleet.tariff("policy", "apply", path, "--timeout", 60, check=False)
 
 
 def answers(host):
@@ -86,13 +86,20 @@ def test_old_routers_neither_lose_a_drain_nor_miss_a_cap_when_its_host_is_unlist
     host = fleet.nodes["east/gen2/2"]
     fleet.tariff("drain", host.name, "--wait")
     wait_for(lambda: "drained" in states(fleet), "the drain")
-    rejected = list_hosts(fleet, 2, "--timeout", 3)
-    assert rejected.returncode != 0 and "upgrade the matchers" in rejected.stderr
+    rejected = list_hosts(fleet, 2)
+    assert rejected.returncode == 3 and "upgrade the matchers" in rejected.stderr
     stop([host])
+    wait_for(lambda: "drained" not in states(fleet), "the host to be gone")
     assert list_hosts(fleet, 2).returncode == 0
     fleet.tariff("cap", "set", "heat", 1.5, "--lanes", "--wait")
     for matcher in fleet.find("matcher"):
         upgrade(fleet, [matcher])
+    old = fleet.find("coordinator")[0]
+    stop([old])
+    old.command[0] = RELEASES["0.4.0"]
+    fleet.start(old)
+    other_setting = edited_policy(fleet, lambda text: text.replace("sample_share = ", "sample_share = 0 # "))
+    fleet.tariff("policy", "apply", other_setting, "--coordinators", old.address, "--timeout", 60)
     fleet.start(host, wait=False)
     wait_for(lambda: states(fleet) == ["drained", "serving", "serving"], "the host to return drained")
     assert answers(host) == 0

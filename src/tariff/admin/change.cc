@@ -73,7 +73,10 @@ void Elapse(const Request& request, Policy& policy) {
 }
 
 absl::Status Apply(const Request& request, const Policy& old, Policy& policy, Names& kept) {
-  policy = AsStated(request.apply().policy());
+  policy = request.apply().policy();
+  // Those are only for a coordinator of 0.4.0. This one keeps them as it does other drains.
+  if (!request.apply().exact()) policy.clear_unlisted_drains();
+  policy = AsStated(std::move(policy));
   if (absl::Status valid = ValidatePolicy(policy, Extent::kPart); !valid.ok()) return valid;
   AdvancePowerCaps(request.time(), policy);
   if (!request.apply().exact()) {

@@ -1,5 +1,12 @@
 #include "tariff/admin/releases.h"
 
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "tariff/policy/stored_form.h"
+#include "tariff/policy/validate.h"
+
 namespace tariff {
 
 absl::Status CheckSettingsKnown(const wire::Policy& policy) {
@@ -8,6 +15,19 @@ absl::Status CheckSettingsKnown(const wire::Policy& policy) {
   if (known.ByteSizeLong() == policy.ByteSizeLong()) return absl::OkStatus();
   return absl::FailedPreconditionError(
       "the stored policy has settings of a later release, which this `tariff` would leave out; upgrade it");
+}
+
+void CarryUnlistedDrains(const wire::Policy& current, wire::ChangeRequest::Apply& apply) {
+  if (apply.exact()) return;
+  wire::Policy& policy = *apply.mutable_policy();
+  const auto unlisted = AsStored(current).unlisted_drains();
+  const std::vector<std::string> names = PossiblePlaces(policy, {unlisted.begin(), unlisted.end()});
+  const std::vector<std::string> listed = KnownPlaces(policy, names);
+  for (const std::string& name : names) {
+    auto& stated = *policy.mutable_drained();
+    stated.erase(std::remove(stated.begin(), stated.end(), name), stated.end());
+    std::ranges::count(listed, name) > 0 ? policy.add_drained(name) : policy.add_unlisted_drains(name);
+  }
 }
 
 absl::Status CheckSenderKnows(const wire::ChangeRequest& request) {

@@ -20,6 +20,7 @@ namespace {
 constexpr size_t kMaxChanges = 32;
 constexpr int kMaxQueries = 256;
 constexpr Duration kPatience = std::chrono::seconds(5);
+constexpr Duration kStopIsReported = std::chrono::seconds(2);
 
 absl::Status Unavailable(const absl::Status& cause) {
   return absl::UnavailableError(absl::StrCat("the coordinator cannot reach the store: ", cause.message()));
@@ -34,8 +35,7 @@ wire::Model ParseModel(const std::string& bytes) {
   return model.ParseFromString(bytes) ? model : wire::Model();
 }
 
-// A matcher of 0.4.0 would put such a host or cell back to work. The command tries again, since one that has
-// just been stopped is reported for a moment longer.
+// A matcher of 0.4.0 would put such a host or cell back to work.
 absl::Status CheckDrainsAreHeeded(Time now, const ReportBook& reports, const wire::Policy& before,
                                   const wire::Policy& after) {
   for (const wire::CellReport* report : reports.Matchers(now)) {
@@ -44,7 +44,7 @@ absl::Status CheckDrainsAreHeeded(Time now, const ReportBook& reports, const wir
       const bool runs =
           name == report->cell() || (name.starts_with(report->region() + "/") && reports.MayRun(name));
       if (!runs || std::ranges::count(before.unlisted_drains(), name) > 0) continue;
-      return absl::ResourceExhaustedError(absl::StrCat(
+      return absl::FailedPreconditionError(absl::StrCat(
           "the matcher ", report->matcher(), " is of an earlier release, and keeps ", name,
           " drained only while a cell lists it; upgrade the matchers, or stop ", name, " first"));
     }
@@ -236,8 +236,13 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
 
   wire::State next = WithPolicy(current->state(), *policy);
   if (absl::Status heeded = CheckDrainsAreHeeded(now, reports_, current->policy(), next.policy());
-      !heeded.ok())
-    return Finish(now, heeded);
+      !heeded.ok()) {
+    if (!unheeded_ || unheeded_->first != change.request.id()) unheeded_ = {change.request.id(), now};
+    // A host that has just been stopped is reported for a moment longer, so the command first tries again.
+    if (now < unheeded_->second + kStopIsReported)
+      return Finish(now, absl::ResourceExhaustedError(heeded.message()));
+    return Reject(now, *current, heeded);
+  }
   OpenFloors(now, reports_, next);
   for (const std::string& name : change.request.retire().names()) Retire(name, next);
   for (const std::string& name : policy->retired()) {

@@ -1,12 +1,10 @@
 // What every command that changes the policy does: read, check, send, and read again after a conflict.
 #include <CLI/CLI.hpp>
-#include <chrono>
 #include <iostream>
 #include <map>
 #include <memory>
 #include <optional>
 #include <random>
-#include <thread>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
@@ -211,7 +209,6 @@ class Submission {
     Operator::Present present;
     const absl::StatusOr<wire::State> current = fleet_.Read(&present);
     if (!current.ok()) return current.status();
-    const auto read_at = std::chrono::steady_clock::now();
     absl::StatusOr<wire::ChangeRequest> request = Draft(*current, present.time);
     if (!request.ok()) return request.status();
     const absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Make(*current);
@@ -223,8 +220,9 @@ class Submission {
     if (flags_.dry_run)
       return snapshot.ok() ? DryRun(fleet_, *request, **snapshot, print_) : snapshot.status();
 
-    const absl::StatusOr<wire::ChangeResult> result = fleet_.Change(*request);
-    if (absl::IsUnknown(result.status())) std::this_thread::sleep_until(read_at + kPromptRequest);
+    wire::ChangeRequest sent = *request;
+    StateTimeout(fleet_.call().timeout, sent);
+    const absl::StatusOr<wire::ChangeResult> result = fleet_.Change(std::move(sent));
     if (!result.ok()) return result.status();
     print_(*result, absl::StrCat(Outcome(*request, *result, current->policy()), "Stored as version ",
                                  result->version(), ".",

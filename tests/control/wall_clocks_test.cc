@@ -107,14 +107,15 @@ TEST_F(WallClocks, OnlyAPromptRequestPassesAChangeThatDoesNotConcernIt) {
     removal.mutable_change()->set_remove_cap("heat");
     *removal.mutable_change()->mutable_time() = read.time();
     BaseOn(read.state(), *removal.mutable_change());
+    StateTimeout(3s, *removal.mutable_change());
     RunFor(delay);
     wire::AdminRequest unpin;
     unpin.mutable_change()->mutable_pin();
     EXPECT_TRUE(Ask(unpin).has_changed());
     return Ask(removal).has_changed();
   };
-  EXPECT_TRUE(removes_cap(100ms, 1));
-  EXPECT_FALSE(removes_cap(kPromptRequest, 2));
+  EXPECT_TRUE(removes_cap(2s, 1));
+  EXPECT_FALSE(removes_cap(3s, 2));
 }
 
 // The parameter is the fleet's budget, which is divided or not.
@@ -185,6 +186,8 @@ TEST_F(OverdueCap, CountsHostsThatPauseOrStartWhileTheStoreIsDown) {
   for (const NodeId host : {hosts[2], hosts[4]}) engine().Resume(host);
   expect_kept();
   EXPECT_GT(LanesSpentIn(1s), 2.5);
+  CutRoutersFromCoordinators();
+  expect_kept();
 }
 
 using KnownBugOfOverdueCaps = OverdueCap;

@@ -1,6 +1,7 @@
 #include "tariff/admin/receipts.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
@@ -69,6 +70,23 @@ bool IsUnaffected(const wire::State& current, const wire::ChangeRequest& request
 }
 
 }  // namespace
+
+void StateTimeout(Duration timeout, wire::ChangeRequest& request) {
+  if (const int64_t read_ms = request.time().reached_ms(); read_ms != 0)
+    request.mutable_time()->set_reached_ms(read_ms + timeout / std::chrono::milliseconds(1));
+}
+
+Duration PromptFor(const wire::ChangeRequest& request, const wire::FleetTime& time) {
+  constexpr double kMostMs = 60'000;
+  // A command of 0.4.0 states only its own clock, and is taken to wait this long.
+  constexpr double kEarlierMs = 2000;
+  const auto until = [&](int64_t ms) {
+    return static_cast<double>(ms) - static_cast<double>(time.reached_ms());
+  };
+  const double left = request.time().reached_ms() != 0 ? until(request.time().reached_ms())
+                                                       : kEarlierMs - std::abs(until(request.unix_ms()));
+  return FromMillis(std::clamp(left, 0.0, kMostMs));
+}
 
 void BaseOn(const wire::State& read, wire::ChangeRequest& request) {
   request.set_sent_after(read.version());

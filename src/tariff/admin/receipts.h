@@ -14,9 +14,12 @@ namespace tariff {
 // How many of the latest changes a version remembers the ids of.
 inline constexpr int kRememberedChanges = 64;
 
-// For so long after its read, a request may pass changes that do not concern it. A command does not give up
-// on an unanswered one sooner, so the next change after that ends every copy.
-inline constexpr Duration kPromptRequest = std::chrono::seconds(2);
+// A request may pass changes that do not concern it, but only while it is prompt: its command cannot have
+// given up yet. So the next change after that ends every copy. This moves the request's time from its read to
+// that moment.
+void StateTimeout(Duration timeout, wire::ChangeRequest& request);
+// For how much longer it is prompt at `time`. The request is as its command sent it.
+Duration PromptFor(const wire::ChangeRequest& request, const wire::FleetTime& time);
 
 // Lets the request be stored only on `read`, or on a plan that follows it.
 void BaseOn(const wire::State& read, wire::ChangeRequest& request);

@@ -78,12 +78,7 @@ void OperatorDesk::OnRequest(Time now, LinkId caller, const Credential& author,
     if (time.passed_ms() != 0) timed.set_unix_ms(time.passed_ms());
     // A cap's start, or the rollback of a harmful change, waits only for the write under way.
     const auto place = by_planner && !changes_.empty() ? changes_.begin() + 1 : changes_.end();
-    // A command of 0.4.0 states only its own clock.
-    const int64_t read_ms =
-        timed.has_seen() ? request.change().time().reached_ms() : request.change().unix_ms();
-    const double age_ms = std::abs(static_cast<double>(time.reached_ms()) - static_cast<double>(read_ms));
-    const Time prompt_until =
-        now + kPromptRequest - FromMillis(std::min<double>(age_ms, Millis(kPromptRequest)));
+    const Time prompt_until = now + PromptFor(request.change(), time);
     changes_.insert(place, {caller, tag, author, std::move(timed), now + kPatience, prompt_until});
     if (changes_.size() == 1) Begin(now);
     return;

@@ -48,7 +48,7 @@ class OperatorDesk {
     Credential author;
     wire::ChangeRequest request;
     Time give_up_at;
-    // See kPromptRequest.
+    // See PromptFor.
     Time prompt_until;
     // The version that its write under way is to replace.
     std::optional<Version> replacing{};

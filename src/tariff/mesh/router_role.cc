@@ -13,6 +13,8 @@ constexpr Duration kReadRetry = FromMillis(300);
 constexpr Duration kUplinkRetry = FromMillis(50);
 // Beyond any cap's start, and still a Duration.
 constexpr int64_t kLatestMs = int64_t{1} << 50;
+// A beat's ceiling can be older than its time, but not by this much.
+constexpr int64_t kStaleSeconds = 3;
 
 bool Leads(Time now, const Peer& peer) {
   return !peer.Is(wire::Hello::HOST) && peer.beat.reaches_control() && peer.IsFresh(now);
@@ -66,6 +68,7 @@ float RouterRole::Ceiling(Time now) {
   }
   if (lowest) {
     ceiling_ = *lowest < 1 ? *lowest : 0;
+    stated_ = {ceiling_, fleet_ms, snapshot()->state().change().version()};
   } else if (now >= ceiling_at_ + kBeatPeriod) {
     ceiling_at_ = now;
     wire::FleetTime time;
@@ -73,6 +76,13 @@ float RouterRole::Ceiling(Time now) {
     time.set_passed_ms(fleet_ms);
     ceiling_ = CeilingsForOverdueCaps(time, snapshot()->policy(),
                                       CountedLanes(snapshot()->state()))[self().region()];
+    // The census lacks hosts that have joined since the store last took a write.
+    const auto has_since_ended = [&](const wire::Policy::PowerCap& cap) {
+      return cap.start() != 0 && Ends(time, cap) && cap.end() > stated_.fleet_ms / 1000 - kStaleSeconds;
+    };
+    if (stated_.ceiling > 0 && stated_.change == snapshot()->state().change().version() &&
+        std::ranges::none_of(snapshot()->policy().power_caps(), has_since_ended))
+      ceiling_ = std::min(stated_.ceiling, ceiling_ > 0 ? ceiling_ : 1);
   }
   return ceiling_;
 }

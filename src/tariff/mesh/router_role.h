@@ -91,6 +91,12 @@ class RouterRole : public MeshRole {
   Time retry_at_ = kNever;
   // When the fleet's time was 0, by this node's steady clock.
   std::optional<Time> fleet_epoch_;
+  // The last that coordinators stated, and the fleet's time and the last change then.
+  struct {
+    float ceiling = 0;
+    int64_t fleet_ms = 0;
+    uint64_t change = 0;
+  } stated_;
   float ceiling_ = 0;
   Time ceiling_at_ = kLongAgo;
 };

@@ -61,6 +61,24 @@ TEST(KnownBug, RequestsAreSentToARegionThatIsShortOfProcessorTimeAndRefusedThere
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wide), "wide");
 }
 
+// Sixteen machines keep three tenths of what they use. But all hosts have one matcher, on one of them.
+TEST(KnownBug, ASevereShortageOnManyMachinesServesAlmostNothing) {
+  Scenario scenario = Script(6s, kManyCells, R"({ at_s = 2, do = "squeeze", cores = 0.036 })");
+  scenario.separate_machines = true;
+  Trial trial(scenario);
+  trial.Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(trial.Figure("refused_by_worst_pressure"), 1), "pressure");
+}
+
+// Every hop takes its slow peers for failed ones. If none resent, under a hundred would be refused.
+TEST(KnownBug, ResendsMultiplyTheRefusalsOfASuddenShortage) {
+  const bool holds =
+      HoldsOnEverySeed(Script(6s, "regions.east = { hosts = { gen1 = 4, gen2 = 4, gen3 = 2 }, rate = 500 }",
+                              R"({ at_s = 2, for_s = 3, do = "squeeze", cores = 0.09 })"),
+                       [](const Trial& trial) { return trial.Unanswered() < 200; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
+}
+
 // About a quarter of the hosts are left, and would do. Half of those restart, and must then wait until their
 // earlier work is paid for. The rest carry the baselines only until their windows are full.
 TEST(KnownBug, HostsThatBarelyCarryTheBaselinesRefuseSomeWhileRestartedOnesWait) {

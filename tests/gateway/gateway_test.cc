@@ -379,6 +379,19 @@ TEST_F(OneGateway, DelayTakesDepthByAProductsOwnDeadline) {
   EXPECT_TRUE(works_.at(works_.size() - 1).baseline_only());
 }
 
+TEST_F(OneGateway, AGenerousTimeoutTakesNothingFromAShortDeadline) {
+  AddProduct("ads").set_deadline_ms(15);
+  Change(kWide);
+  v1::RankRequest request;
+  request.set_product("ads");
+  const LinkId caller = Connect();
+  Ask(caller, request);
+  request.set_time_left_us(1'000'000);
+  Ask(caller, request);
+  ASSERT_EQ(works_.size(), 2);
+  EXPECT_EQ(works_.at(1).time_left_us(), works_.at(0).time_left_us());
+}
+
 TEST_F(OneGateway, TellsEachStreamTheProductsDeadlinesOnceAndAfterEachChange) {
   AddProduct("ads").set_deadline_ms(6);
   Change(kWide);

@@ -266,7 +266,8 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   // A caller that holds the baseline and states its time keeps a margin of its own. For any other, a stall
   // here would mean lateness.
   const bool keeps_time = request->provisional() && given < deadline;
-  const Duration margin = keeps_time ? Duration{} : MarginForPlainCaller(deadline, given, streams_.news());
+  const Duration margin =
+      keeps_time ? Duration{} : MarginForPlainCaller(deadline, std::min(given, deadline), streams_.news());
   auto& call = calls_.Open(now, now + std::min(given, deadline) - waited.whole - margin, addressee);
   call.timeout = std::min(std::max(given, streams_.ShortestTimeout(link)), deadline);
   call.deadline = deadline;

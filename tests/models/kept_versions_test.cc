@@ -49,7 +49,8 @@ struct FakeModel final : Model {
   size_t number;
   int stalls = world.stalls;
   Release release = world.releases[number];
-  Signature ports{{{release.feature, Element::kFloat, {-1, -1}}}, {{"y", Element::kFloat, {-1}}}};
+  Signature ports{{{release.feature, Element::kFloat, {-1, -1}, {"n" + std::to_string(number), "width"}}},
+                  {{"y", Element::kFloat, {-1}}}};
 };
 
 struct FakeSource final : ModelSource {
@@ -132,7 +133,7 @@ TEST_P(KeptVersions, NoSequenceDropsOneThatIsInUseOrServesAWorseOne) {
     if (Draw(2) == 0) {
       ASSERT_EQ(Ask(newest), last_sound_[newest]);
     }
-    ASSERT_LE(shelf_.stock()->scorers.at("only").size(), Shelf::kMostVersions);
+    ASSERT_LE(shelf_.stock()->scorers.at("only").size(), std::min(Shelf::kMostVersions, last_sound_.size()));
   }
   now_ += std::chrono::hours(2);
   ASSERT_EQ(Ask(newest), last_sound_[newest]);

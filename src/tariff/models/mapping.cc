@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <tuple>
 
 #include "absl/strings/str_cat.h"
 
@@ -191,7 +192,11 @@ absl::StatusOr<Feed> Mapping::FindFeed(const v1::RankRequest& request, v1::Candi
 }
 
 bool Mapping::TakesAllOf(const Mapping& other) const {
-  return model_->signature().inputs == other.model_->signature().inputs &&
+  // Exporters make up the names of dimensions.
+  const auto form = [](const Input& input) {
+    return std::tie(input.port.name, input.port.type, input.port.shape);
+  };
+  return std::ranges::equal(inputs_, other.inputs_, {}, form, form) &&
          (takes_empty_lists_ || !other.takes_empty_lists_);
 }
 

@@ -171,6 +171,9 @@ TEST_F(OverdueCap, BindsUnderMatchersThatRestartWhileTheyHearNoCoordinator) {
 
 TEST_F(OverdueCap, CountsHostsThatPauseOrStartWhileTheStoreIsDown) {
   const std::vector<NodeId> hosts = All(Kind::kHost);
+  for (const NodeId host : {hosts[0], hosts[1]})
+    engine().Call(host, [this, host](Time now) { run_.fleet().role(host)->Drain(now); });
+  RunFor(1s);
   for (const NodeId host : {hosts[0], hosts[1]}) engine().Kill(host);
   RunFor(6s);
   ASSERT_TRUE(SetCap(kNoon, TrueTime() + 5, 0).has_changed());

@@ -7,10 +7,9 @@
 - **Fix.** A host counts from when it is sent the request until it answers or hands it back unharmed. Matchers, gateways and the library state the count in each
   warning and refusal, and pass it on with each copy. A matcher that has warned leaves the last try to the gateway. A silent or dead host is excused by
   each other that fails without the request (`mesh/blame.h`), so a paused cell or a dying rack uses up nothing.
-- **What is left.** A matcher that warns after one host may try a second while another cell tries two, which makes four. A router that goes silent cannot say what its copy
-  has done. Two deadly requests in one cell at once can excuse each other.
-- **Tried and undone.** In the failing test, the fourth and fifth copies come from the library's hedge, which no gateway has told of any casualty. Stricter matchers changed nothing.
-  A gateway that reports its last try held the count to three, but three simulations of ordinary faults then refused sound requests. A paused host looks like one that the request has stopped.
+- **A later fix.** The library hedges when a gateway's pulse is a little late, and knew nothing of that gateway's tries. One request then stopped up to seven hosts, in 6 of 72 simulated runs.
+  A gateway now states its count as it makes the last try, and all 72 stop at three. An earlier attempt at this refused sound requests in three simulations.
+  The count now goes in a plain pulse, which makes the library neither resend nor stop waiting.
+- **What is left.** A router that goes silent cannot say what its copy has done, and to assume the worst would refuse all of its requests. Two deadly requests in one cell at once can excuse each other.
 - **Cost.** A request that three live hosts hold without answering gets no fourth.
-- **Tests.** `Poison/OneRequest.*` (deadlines from 180 ms to 2 s, one cell and six), `Poison.NoRequestIsTakenForItWhenACellFails`.
-  Expected to fail: `KnownBug.ARequestThatTwoCellsTryAtOnce*`. Two regions with cells of one or two hosts lost four or five (simulated), and with cells of five or more never over three.
+- **Tests.** `Poison/OneRequest.*` (deadlines from 180 ms to 2 s, one cell and six), `Poison.NoRequestIsTakenForItWhenACellFails`, `Poison.ARequestThatTwoCellsTryAtOnce*`.

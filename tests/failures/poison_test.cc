@@ -219,14 +219,11 @@ size_t HostsStoppedInTwoRegions(int deadline_ms, int cell_hosts) {
   return taken.size();
 }
 
-TEST(KnownBug, ARequestThatTwoCellsTryAtOnceTakesMoreThanThreeHosts) {
-  size_t most = 0;
+TEST(Poison, ARequestThatTwoCellsTryAtOnceTakesThreeHostsAtMost) {
   for (const int deadline_ms : {60, 100, 180}) {
-    for (const int cell_hosts : {1, 2})
-      most = std::max(most, HostsStoppedInTwoRegions(deadline_ms, cell_hosts));
+    for (const int cell_hosts : {1, 2, 3})
+      EXPECT_LE(HostsStoppedInTwoRegions(deadline_ms, cell_hosts), 3) << deadline_ms << " " << cell_hosts;
   }
-  EXPECT_LE(most, 5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most, 3), "most");
 }
 
 TEST_P(OneRequest, CrashesThreeHostsAtMostHoweverSlowly) {

@@ -383,6 +383,8 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
       static_cast<Request*>(open)->refused = true;
     dispatcher_.OnRefusal(now, gateway, response.tag(), v1::Refusal::NO_TIME,
                           Dispatcher::Refused::kStillTrying, response.casualties());
+  } else if (response.casualties() > 0) {
+    dispatcher_.OnCasualties(gateway, response.tag(), response.casualties());
   }
 }
 

@@ -205,8 +205,13 @@ void Calls::Warn(Time now, OpenRequest& request) {
     // So the dispatcher asks again in a pulse.
     call.warned = false;
   } else if (!DeniesCopy(now, call)) {
-    parts_.streams.Warn(now, call.caller, call.own_casualties);
+    parts_.streams.TellCasualties(now, call.caller, call.own_casualties, /*struggling=*/true);
   }
+}
+
+void Calls::OnLastTry(Time now, OpenRequest& request) {
+  parts_.streams.TellCasualties(now, static_cast<Inquiry&>(request).caller, request.own_casualties + 1,
+                                /*struggling=*/false);
 }
 
 void Calls::NoteTransit(Time now, int region, Duration transit, Duration deadline) {

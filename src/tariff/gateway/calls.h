@@ -108,6 +108,7 @@ class Calls final : private Dispatcher::Hop {
   void Probe(Time now, Upstream& peer) override { parts_.mesh.SendBeat(now, static_cast<Peer&>(peer), true); }
   void OnHealth(Time /*now*/, Upstream& /*peer*/) override { parts_.cells.Invalidate(); }
   void Warn(Time now, OpenRequest& request) override;
+  void OnLastTry(Time now, OpenRequest& request) override;
   void Finish(Time now, OpenRequest& request) override;
 
   // The cell that the plan's shares name, or null if no region is near enough.

@@ -160,10 +160,10 @@ void Streams::Respond(Time now, const Addressee& to, bool first, wire::Message&&
   network_.Send(to.stream, std::move(message));
 }
 
-void Streams::Warn(Time now, const Addressee& to, uint32_t casualties) {
+void Streams::TellCasualties(Time now, const Addressee& to, uint32_t casualties, bool struggling) {
   const auto found = streams_.find(to.stream);
   v1::Pulse pulse;
-  pulse.set_struggling(true);
+  pulse.set_struggling(struggling);
   if (to.provisional && found != streams_.end())
     Pulse(now, *found->second, to.tag, std::move(pulse), casualties);
 }

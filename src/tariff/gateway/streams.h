@@ -77,8 +77,8 @@ class Streams {
   void Prepare(std::span<const LinkId> links) const;
   // `first` is whether the request has had no response before.
   void Respond(Time now, const Addressee& to, bool first, wire::Message&& message);
-  // Tells a caller that takes pulses that it had better try another gateway too.
-  void Warn(Time now, const Addressee& to, uint32_t casualties);
+  // For a caller that takes pulses. If the gateway is `struggling`, that had better try another one too.
+  void TellCasualties(Time now, const Addressee& to, uint32_t casualties, bool struggling);
 
   Time NextPulse() const { return std::min(pulse_at_, untold_ > 0 ? tell_at_ : kNever); }
   void SendPulses(Time now);

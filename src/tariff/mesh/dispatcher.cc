@@ -243,6 +243,7 @@ bool Dispatcher::Send(Time now, OpenRequest& request) {
   request.attempts.push_back({peer->link, peer->sent, now, may_bounce});
   Arm(request, request.attempts.back(), *peer);
   if (kind_ == Peers::kHosts) ++request.own_casualties;
+  if (kind_ == Peers::kRouters && request.own_casualties + 1 == kMostCasualties) hop_.OnLastTry(now, request);
   if (now < trouble_at_ + DeadlineOf(request) && !request.avoids) SendTwice(now, request, *peer);
   return true;
 }
@@ -444,6 +445,12 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
   if (from_cell) CountCasualties(*request);
   const bool stall = reason == v1::Refusal::NO_HOST || request->casualties() + 1 >= kMostCasualties;
   MoveOn(now, *request, from_cell && stall ? &peer : nullptr);
+}
+
+void Dispatcher::OnCasualties(const Upstream& router, uint64_t id, uint32_t casualties) {
+  OpenRequest* request = requests_.Find(id);
+  Attempt* attempt = request != nullptr ? request->On(router.link) : nullptr;
+  if (attempt != nullptr && attempt->open()) attempt->casualties = StatedCasualties(casualties);
 }
 
 void Dispatcher::Continue(Time now, OpenRequest& request, Upstream& peer) {

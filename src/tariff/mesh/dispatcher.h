@@ -51,6 +51,8 @@ class Dispatcher {
     // The request has no good way left here, though an attempt may still answer. It comes again whenever the
     // request's own casualties change.
     virtual void Warn(Time now, OpenRequest& request) = 0;
+    // A router has just been sent the request's last try, which the sender must not make too.
+    virtual void OnLastTry(Time /*now*/, OpenRequest& /*request*/) {}
     // The request has been closed without a final answer.
     virtual void Finish(Time now, OpenRequest& request) = 0;
     // Whether all the peers that are in use have long queues.
@@ -96,6 +98,8 @@ class Dispatcher {
   OpenRequest* OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional);
   void OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::Reason reason, Refused how,
                  uint32_t casualties = 0);
+  // The router states what its copy may have done, and is still waited for.
+  void OnCasualties(const Upstream& router, uint64_t id, uint32_t casualties);
   // Counts a request that has its answer, and no open attempt, as sent to a peer that may better it. It is
   // never resent, so a refusal finishes it. The peer can time out on it, by rule 1.
   void Continue(Time now, OpenRequest& request, Upstream& peer);

@@ -72,6 +72,16 @@ If it spends a share `u` of its allowance `a` in the first run, spread evenly, t
 
 So the best that a host can do is to overspend only by a call that nothing warned of, or by one item. We had assumed that hosts were at that limit. They were not.
 
+### Uneven spend
+
+`X (1 - a) / a` assumes that `a X` of older spend leaves the window during the overrun. Release 0.3.0 promised that figure without condition, and 0.4.0 retreated to `X / a`.
+
+No design keeps the first promise together with promise 2. An idle host at 0.3 gets 60 baselines of 2 ms at once, due in 180 ms. They take 0.4 of a second's allowance, so it must run them all.
+One more then overruns by 0.8 s. That second holds 0.92 s, or 3.07 of the allowance, where the promise allows `1.05 + 0.8 x 0.7 / 0.3`, which is 2.92.
+
+But the retreat gave up too much. The excess is only the lane's lead over its pace, which is 0.09 s at most for depth and 0.4 s for baselines. The guarantees now say so.
+`WorstCases.OlderSpendLeaves*` checks that on 120 random hosts, and `WorstCases.AnOverrunAfterABurst*` is the example above.
+
 ## Calls that had been warned of
 
 A trace of the known case, in which short lists turn full, showed the first slow call *fitting*. The second and third overspent. There were three causes.

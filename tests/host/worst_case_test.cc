@@ -25,6 +25,12 @@ class WorstCases : public SchedulerRig {
     spent_.Record(start, took);
     peak_ = std::max(peak_, Seconds(spent_.Spent(start + took)) / allowance_);
   }
+  void OverrunOnce(Duration by) {
+    on_batch_ = [this, by](const Batch& /*batch*/, BatchResult& result) mutable {
+      result.took += std::exchange(by, {});
+      Spend(result.started, result.took);
+    };
+  }
   int64_t Refused() const {
     return std::ranges::count_if(
         outcomes_, [this](const auto& outcome) { return !pipeline().catalog().FindDepth(outcome.second); });
@@ -138,6 +144,58 @@ TEST_F(WorstCases, OnlyTheFirstCallOfASlowSpellOrASingleItemCanOverspend) {
     };
     for (const Time until = now_ + 4s; now_ < until; RunFor(gap)) Admit();
   }
+}
+
+TEST_F(WorstCases, ASlowSpellBoundsTheItemsOfASharedCallWhateverTheirForecasts) {
+  batch_items_ = 8192;
+  call_ = 200us;
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    Random random(seed);
+    item_us_["light"] = 10;
+    Begin(0.3, "scorers.light.item_cost_us = 10\ndepths.base.stages = [{ light = 200 }]");
+    for (int request = 0; request < 5; ++request) Serve();
+    item_us_["light"] = static_cast<int>(400 + 800 * random.Uniform());
+    Serve();
+    for (const Time until = now_ + 3s; now_ < until; RunFor(15ms))
+      Admit([&](wire::Work& work) {
+        work.set_item_cost_us(0, static_cast<float>(10 + 10 * random.Uniform()));
+      });
+    EXPECT_LE(peak_, 1.05) << "seed " << seed;
+  }
+}
+
+TEST_F(WorstCases, OlderSpendLeavesDuringAnOverrunWhileBaselinesKeepToThePace) {
+  for (uint64_t seed = 1; seed <= 120; ++seed) {
+    Random random(seed);
+    batch_items_ = seed % 2 == 0 ? 0 : 8192;
+    call_ = FromMillis(random.Uniform());
+    item_us_ = {{"light", 10}, {"heavy", 100}};
+    Begin(0.1 + 0.8 * random.Uniform(), kCheapBaseline);
+    const Duration gap = FromMillis((4 + 8 * random.Uniform()) / allowance_);
+    // Some have only just begun to work.
+    for (const Time until = now_ + FromSeconds(3 * random.Uniform()); now_ < until; RunFor(gap)) Admit();
+    const double overrun = random.Uniform();
+    OverrunOnce(FromSeconds(overrun));
+    for (const Time until = now_ + 3s; now_ < until; RunFor(gap)) Admit();
+    // Depth may run a tenth of a second ahead of the pace.
+    EXPECT_LE(peak_, 1.1 + overrun * (1 - allowance_) / allowance_)
+        << "seed " << seed << " at " << allowance_;
+  }
+}
+
+// The counterexample of journal/overruns.md: these baselines may not be refused, and no older spend can
+// leave.
+TEST_F(WorstCases, AnOverrunAfterABurstOfBaselinesAddsAllOfItsTimeAndNoMore) {
+  item_us_["light"] = 10;
+  Begin(0.3, kCheapBaseline);
+  RunFor(kWindow);
+  for (int request = 0; request < 60; ++request) Admit([](wire::Work& work) { work.set_value(0); });
+  RunFor(150ms);
+  ASSERT_EQ(Refused(), 0);
+  OverrunOnce(800ms);
+  Admit();
+  RunFor(2s);
+  EXPECT_NEAR(peak_, (61 * 0.002 + 0.8) / 0.3, 0.01);
 }
 
 TEST_F(WorstCases, CallsThatCostLittleByThemselvesMayTurnTwentyTimesSlower) {

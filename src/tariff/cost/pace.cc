@@ -22,6 +22,9 @@ constexpr Duration kLapse = std::chrono::seconds(5);
 constexpr Duration kSlowHostLapse = FromMillis(400);
 constexpr float kSlowHost = 2;
 constexpr float kDearCallMs = 5;
+// A scorer's first calls may have stalled. If fewer than this have found it slow, that turns stale as soon,
+// and twice as late with each further call.
+constexpr int kFewCalls = 4;
 constexpr Duration kProbeAfter = std::chrono::seconds(15);
 // A factor up to this is within the error of measurement, and stands though it is stale.
 constexpr float kSlow = 1.25F;
@@ -77,6 +80,7 @@ float Pace::Tracker::Observe(Time now, float work, float took, float noise, floa
   if (const float forecast = factor_ * work + fixed_; stale_ && believed < kQuick * forecast)
     Jump(believed / forecast, believed, noise);
   fresh_ = stale_ = false;
+  calls_ = std::min(calls_ + 1, kFewCalls);
 
   const float drift =
       std::min(kDriftPerSecond * static_cast<float>(Seconds(now - at_)), kUnknown - factor_variance_);
@@ -208,7 +212,13 @@ void Pace::Age(Time now, Duration longest) {
   const bool slow = host_.factor() > kSlowHost || host_.fixed() > kDearCallMs;
   age(host_, baseline_, slow ? kSlowHostLapse : kLapse);
   for (const ScorerKey key : keys_) {
-    if (key != baseline_) age(At(key).tracker, key, kLapse);
+    if (key == baseline_) continue;
+    Tracker& tracker = At(key).tracker;
+    age(tracker, key, kLapse);
+    const bool dear = tracker.factor() > kSlowHost || Fixed(key).amount > host_.fixed() + kDearCallMs;
+    const int calls = tracker.calls();
+    if (dear && calls > 0 && calls < kFewCalls && now - tracker.at() > kSlowHostLapse * (1 << (calls - 1)))
+      tracker.MarkStale();
   }
 }
 

@@ -122,6 +122,8 @@ class Pace {
 
     bool fresh() const { return fresh_; }
     bool stale() const { return stale_; }
+    // Of those that it has observed, up to a few.
+    int calls() const { return calls_; }
     Time at() const { return at_; }
     float factor() const { return factor_; }
     float fixed() const { return fixed_; }
@@ -136,6 +138,7 @@ class Pace {
     float fixed_variance_ = 0;
     float covariance_ = 0;
     float surprise_ = 0;
+    int calls_ = 0;
     bool fresh_ = true;
     bool stale_ = false;
     Time at_;

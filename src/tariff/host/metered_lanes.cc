@@ -36,6 +36,7 @@ constexpr Duration kOverrunRepeats = FromMillis(100);
 constexpr Duration kOverrunRetry = FromMillis(2);
 constexpr Duration kLongestRepayment = std::chrono::seconds(10);
 constexpr Duration kRoomStep = FromMillis(4);
+constexpr Duration kRoomRetry = FromMillis(10);
 constexpr Duration kLeaseRetry = FromMillis(50);
 // The duty is that of about this long, and a lane's worth of such a stall at most counts from one call.
 constexpr float kDutyMemoryMs = 300;
@@ -231,11 +232,14 @@ MeteredLanes::Permit MeteredLanes::AskLane(Time now, int lane, const Wish& wish,
                                                Times(wish.item, kOverrun));
   Time fits = state.window.WhenFits(now, Limit(wish.optional), least);
   const double slowdown = headroom_.Slowdown(now, wish.optional);
-  const Duration shortest = std::max(
-      std::min(wish.optional ? Times(run, 1 / kOverrun) : run, headroom_.longest_call() / payers), wish.item);
+  // Were this a share of what is left, a stage would end in ever thinner calls.
+  const Duration thinnest = wish.optional ? Times(least_run + fair, 1 / kOverrun) : run;
+  const Duration shortest = std::max(std::min({run, thinnest, headroom_.longest_call() / payers}), wish.item);
   if (slowdown > 1) {
     const Duration room = headroom_.Room(now, wish.fixed + shortest, wish.optional);
-    fits = std::max(fits, state.window.WhenFits(now, kWindowLimit, room));
+    // Older spend leaves during so long a run, so its room may come far sooner than WhenFits says.
+    const Time again = wish.optional ? kNever : now + kRoomRetry;
+    fits = std::max(fits, std::min(state.window.WhenFits(now, kWindowLimit, room), again));
   }
   if (const Duration room = RoomForBound(now, state, wish, run); room > least)
     fits = std::max(fits, state.window.WhenFits(now, kWindowLimit, room));
@@ -264,15 +268,19 @@ MeteredLanes::Permit MeteredLanes::AskLane(Time now, int lane, const Wish& wish,
   }
   if (batch_items() > 0) items = std::min(items, headroom_.LongestShared(now) / payers);
   if (wish.worst_times > kOverrun) items = std::min(items, ItemsAtWorst(now, state, wish, payers));
-  if (const double times = slow_spell_.Times(wish.scorer, wish.exact_item); times > 1)
+  float places = Permit().places;
+  if (const double times = slow_spell_.Times(wish.scorer, wish.exact_item); times > 1) {
     items = std::min(items, ItemsAt(times, now, state.window, wish));
+    const Duration room = state.window.Longest(now, kWindowLimit, kWindow) - wish.fixed;
+    places = Compute{Millis(room)} / wish.exact_item / static_cast<float>(times);
+  }
   items = std::min(wish.items, items);
   // An interruptible lane stops at its limit, whatever its items take.
   const bool bounded = wish.bound_times > kOverrun && !interruptible();
   const Duration whole = wish.fixed + Times(wish.items, std::max(wish.bound_times, kOverrun)) + least_run;
   const Duration bound =
       bounded ? state.window.Longest(now, kWindowLimit, whole) - wish.fixed : Duration::max();
-  return {{lane}, start, items, limit, bound};
+  return {{lane}, start, items, limit, bound, places};
 }
 
 int MeteredLanes::PayersFor(Time now, Duration room) const {
@@ -307,6 +315,7 @@ MeteredLanes::Permit MeteredLanes::AskLanes(Time now, int first, const Wish& wis
     all.start = std::max(all.start, permit.start);
     all.items = std::min({all.items, permit.items * payers, wish.items});
     all.limit = std::min(all.limit, permit.limit * payers);
+    all.places = std::min(all.places, permit.places * static_cast<float>(payers));
     if (permit.bound != Duration::max()) all.bound = std::min(all.bound, permit.bound * payers);
   }
   if (const int lacking = payers - static_cast<int>(all.payers.size()); lacking > 0)

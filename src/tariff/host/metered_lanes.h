@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <vector>
 
@@ -49,6 +50,8 @@ class MeteredLanes {
     Duration limit{};
     // The upper bounds of its items may add up to this. It has one item in any case.
     Duration bound{};
+    // It holds no more items than this, however cheap their own forecasts are.
+    float places = std::numeric_limits<float>::infinity();
 
     explicit operator bool() const { return !payers.empty(); }
   };

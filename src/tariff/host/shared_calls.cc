@@ -112,7 +112,7 @@ class Filling {
         call_{{}, queue.scorer, permit.start, FromMillis(queue.fixed.amount), permit.limit},
         room_(permit.items),
         most_bound_{Millis(permit.bound) + queue.fixed.amount},
-        places_(work.lanes.batch_items()) {
+        places_(static_cast<int>(std::clamp<double>(permit.places, 1, work.lanes.batch_items()))) {
     call_.bound = call_.expected;
     call_.requests = 0;
   }

@@ -34,6 +34,8 @@ constexpr double kBusiest = 0.9;
 constexpr Duration kLeastOverrun = FromMillis(2);
 constexpr Duration kOverrunRepeats = FromMillis(100);
 constexpr Duration kOverrunRetry = FromMillis(2);
+// Items that take this many times their forecast show that other requests' forecasts may be outdated too.
+constexpr int kFarSlower = 10;
 constexpr Duration kLongestRepayment = std::chrono::seconds(10);
 constexpr Duration kRoomStep = FromMillis(4);
 constexpr Duration kRoomRetry = FromMillis(10);
@@ -367,6 +369,10 @@ int MeteredLanes::Width(Time now) const {
 
 MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
   if (wish.optional && !MayAddOptional(now)) return {};
+  // However long their items take, so few lanes cannot pass the allowance.
+  if (wish.optional && now < slowed_at_ + kOverrunRepeats &&
+      Busy(now) + 1 > std::max(allowance_ * count(), 1.0))
+    return {.start = slowed_at_ + kOverrunRepeats};
   // The headroom covers one lane more than optional work may have.
   if (!interruptible() && Busy(now) > Width(now) && now < headroom_.BaselinesWaitUntil())
     return {.start = headroom_.BaselinesWaitUntil()};
@@ -431,6 +437,8 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
     overran_by_ = std::max(took - state.running->limit, Duration::zero());
     if (overran_by_ >= kLeastOverrun) overran_at_ = now;
     if (!interruptible()) NoteOverrun(now, *state.running, took);
+    if (interruptible() && took > kLeastOverrun + state.running->item * result.front().scored * kFarSlower)
+      slowed_at_ = now;
   }
   for (const int payer : state.payers) {
     states_[payer].window.SetAllowance(now, allowance_, changed_at_, lapse_);

@@ -291,6 +291,8 @@ class MeteredLanes {
   // When a call last ran past its limit, and by how much, unless a later one has not.
   Time overran_at_ = kLongAgo;
   Duration overran_by_{};
+  // When a call's items last took far longer than forecast, though it may have kept to its limit.
+  Time slowed_at_ = kLongAgo;
   // Fading sums, as of `duty_at_`.
   float took_ms_ = 0;
   float stalled_ms_ = 0;

@@ -17,6 +17,8 @@ namespace tariff::models {
 namespace {
 
 constexpr unsigned kLongestTrialSeconds = 20;
+// Each set of these takes six whole runs.
+constexpr size_t kMostEmptied = 3;
 
 // False also if it crashes or hangs. The child has only this thread, so it must need no other's lock.
 bool HoldsInAChild(absl::FunctionRef<bool()> trial) {
@@ -58,7 +60,7 @@ bool SurvivesEmptyLists(const Checked& model) {
   // A model that rejects made-up values may do so before the kernel that would crash.
   if (open.empty() || !model.warm() || !mapping.spec().server.empty()) return false;
   return HoldsInAChild([&] {
-    for (const std::vector<size_t>& inputs : SetsToTry(open)) {
+    for (const std::vector<size_t>& inputs : SetsToTry(open, kMostEmptied)) {
       for (const int items : {1, std::min(mapping.run_items().value_or(kTellingItems), kTellingItems)}) {
         MadeUp emptied(mapping, items);
         for (const size_t input : inputs) emptied.Empty(input);

@@ -10,8 +10,6 @@
 namespace tariff::models {
 namespace {
 
-constexpr size_t kMostCombined = 8;
-
 // Appends one item's values. Real numbers vary, so that items score differently. Whole numbers are 0, which
 // any table has a row for.
 void MakeUp(const ScorerSpec& spec, const Input& input, int64_t width, Random& random, v1::Values& values) {
@@ -34,8 +32,8 @@ void MakeUp(const ScorerSpec& spec, const Input& input, int64_t width, Random& r
 
 }  // namespace
 
-std::vector<std::vector<size_t>> SetsToTry(const std::vector<size_t>& inputs) {
-  const bool combined = inputs.size() <= kMostCombined;
+std::vector<std::vector<size_t>> SetsToTry(const std::vector<size_t>& inputs, size_t most_combined) {
+  const bool combined = inputs.size() <= most_combined;
   std::vector<std::vector<size_t>> sets(1);
   for (const size_t input : inputs) {
     const size_t extended = combined ? sets.size() : 1;

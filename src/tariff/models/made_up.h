@@ -10,8 +10,9 @@ namespace tariff::models {
 // Hardly any model has a number of classes that both this and the next number divide.
 inline constexpr int kTellingItems = 13;
 
-// Each set of these inputs but the empty one. Of many, only each by itself, and all together.
-std::vector<std::vector<size_t>> SetsToTry(const std::vector<size_t>& inputs);
+// Each set of these inputs but the empty one. Of more than `most_combined`, only each by itself, and all
+// together.
+std::vector<std::vector<size_t>> SetsToTry(const std::vector<size_t>& inputs, size_t most_combined);
 
 // Items that no request sent: the spec's samples, or else values that most models take. The first is the same
 // however many follow.

@@ -21,6 +21,8 @@ constexpr float kListEffect = 0.1F;
 constexpr float kRounding = 1e-3F;
 // More than the two classes that need no `column`.
 constexpr int kFewItems = 3;
+// Most trials of uneven lengths fail at once, so many cost little.
+constexpr size_t kMostCombined = 8;
 
 // Whether the first item scores differently among others than alone. It misses many listwise models, and
 // serves only to tell their owners that a list must not be split or padded.
@@ -132,7 +134,7 @@ Mapping::Layout WithFreeLengths(size_t axis, const ScorerSpec& spec, const std::
     if (IsOpen(inputs[index], axis)) open.push_back(index);
   }
   Mapping::Layout layout{axis};
-  for (const std::vector<size_t>& set : SetsToTry(open)) {
+  for (const std::vector<size_t>& set : SetsToTry(open, kMostCombined)) {
     Mapping::Layout tried{axis};
     for (const size_t index : set) tried.own_lengths.insert(inputs[index].name);
     if (set.size() < open.size() && ScoresEachItem(spec, model, tried))

@@ -8,6 +8,6 @@
 
 **Fix.** A host that doubts its matcher asks the others. Each sends a holding at once, and invites it only after the grant. A host that was out of touch with all of them gives its own 0.1 s more. That run now refuses 29.
 
-**Still open.** The planner can die between that grant and the admission. A link that has only just opened, and a host that goes back to its first choice, still go by the last 1.2 s.
+**Later.** The planner could still die between that grant and the admission, until [hosts brought their floor along](a-standby-was-useless-without-a-planner.md).
 
 **Tests.** `Subleases.HostsDoNotLeave*`, `Subleases.HostsThatWereAway*`.

@@ -123,6 +123,57 @@ Fleet::Options RandomOptions(uint64_t seed) {
   return options;
 }
 
+void RandomSplits(Fleet& fleet, uint64_t seed) {
+  Random random(Random::Mix(seed));
+  std::multimap<Duration, Undo> undos;
+  const auto some = [&](Fleet::Kind kind) {
+    return fleet.Pick(fleet.All(kind), std::clamp(1.8 * random.Uniform() - 0.2, 0.0, 1.0));
+  };
+  const auto one = [&](Fleet::Kind kind) { return Fleet::Nodes{fleet.Pick(fleet.All(kind), 1).front()}; };
+  const auto fault = [&]() -> Undo {
+    switch (const uint64_t kind = random.Next() % 12) {
+      case 0:
+      case 1:
+      case 2: {
+        Fleet::Nodes island = some(kHost);
+        island.push_back(one(kMatcher).front());
+        return [&fleet, cut = fleet.Isolate(island)] { fleet.Heal(cut); };
+      }
+      case 3: {
+        const Fleet::Nodes hosts = some(kHost);
+        return [&fleet, cut = fleet.Cut(hosts, one(kMatcher))] { fleet.Heal(cut); };
+      }
+      case 4:
+        return Silence(fleet, fleet.All(kCoordinator), random.Next());
+      case 5:
+        fleet.SetStoreUp(false);
+        return [&fleet] { fleet.SetStoreUp(true); };
+      case 6:
+        return Silence(fleet, one(kMatcher), random.Next());
+      case 7:
+        for (int i = 0; i < 4; ++i) fleet.Add(kHost, 0);
+        return [] {};
+      default:
+        const Fleet::Nodes nodes = kind < 10 ? some(kHost) : kind == 10 ? one(kMatcher) : some(kCoordinator);
+        fleet.Kill(nodes);
+        kind == 8 ? fleet.Start(nodes) : fleet.Resume(nodes);
+        return [] {};
+    }
+  };
+  constexpr Duration kStep = 50ms;
+  fleet.Run(FromSeconds(2 + 6 * random.Uniform()));
+  for (Duration at{}; at < 40s; at += kStep) {
+    for (double chance = 0.4 * Seconds(kStep); random.Uniform() < chance; chance = 0.4) {
+      const Duration length = FromSeconds(25 * random.Uniform() * random.Uniform());
+      undos.emplace(at + length, fault());
+    }
+    while (!undos.empty() && undos.begin()->first <= at) undos.extract(undos.begin()).mapped()();
+    fleet.Run(kStep);
+  }
+  for (const auto& [at, undo] : undos) undo();
+  fleet.Steady();
+}
+
 Fleet::Figures RandomFaults(Fleet& fleet, uint64_t seed) {
   Random random(Random::Mix(seed));
   Timeline timeline(fleet);

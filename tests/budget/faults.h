@@ -12,5 +12,7 @@ Fleet::Figures Darkness(Fleet& fleet);
 Fleet::Options RandomOptions(uint64_t seed);
 // 40 s of overlapping faults and changes of every kind. At the end all are healed, and demand is steady.
 Fleet::Figures RandomFaults(Fleet& fleet, uint64_t seed);
+// Aimed at heirs: hosts are cut off with one matcher, while processes restart and nobody may plan.
+void RandomSplits(Fleet& fleet, uint64_t seed);
 
 }  // namespace tariff::budget

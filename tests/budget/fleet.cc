@@ -92,17 +92,29 @@ void Fleet::Kill(const Nodes& nodes) {
 
 void Fleet::Start(const Nodes& nodes) {
   for (const size_t id : nodes) {
+    if (!nodes_[id].up) nodes_[id].memory = std::make_shared<SessionMemory>();
+  }
+  Resume(nodes);
+}
+
+void Fleet::Resume(const Nodes& nodes) {
+  for (const size_t id : nodes) {
     Node& node = nodes_[id];
     if (node.up) continue;
     ++node.life;
     node.up = true;
-    node.offset = FromSeconds(1e5 * random_.Uniform());
+    if (node.memory->Load().empty()) node.offset = FromSeconds(1e5 * random_.Uniform());
     const Time now = Clock(id);
     if (node.kind == Kind::kCoordinator) node.coordinator = Coordinator{.planner_heard_at = now};
-    if (node.kind == Kind::kHost)
+    if (node.kind == Kind::kHost) {
       node.host = Host{Spender(1, random_.Next()), WindowMeter(now), membership::Attachment(id)};
+      Spender& spender = node.host->spender;
+      spender.Resume(now, node.memory);
+      node.host->attachment.Resume({spender.matcher(), !spender.heir().empty()});
+      if (!spender.matcher().empty()) node.host->matcher = IdOf(spender.matcher());
+    }
     if (node.kind == Kind::kMatcher) {
-      node.matcher = Matcher{Lender(now, {node.name, std::to_string(node.region), random_.Next()})};
+      node.matcher = Matcher{Lenders(now, {node.name, std::to_string(node.region), random_.Next()})};
     }
   }
 }
@@ -223,7 +235,7 @@ void Fleet::Place() {
     for (const size_t id : matchers) names.push_back(nodes_[id].name + "/" + std::to_string(options_.seed));
     const membership::Placement placement(names, {});
     for (const size_t id : All(Kind::kHost, region)) {
-      nodes_[id].matchers = placement.Order(placement.Key(nodes_[id].name, {}));
+      nodes_[id].matchers = placement.Order(placement.Key(options_.one_shard ? "" : nodes_[id].name, {}));
       for (size_t& matcher : nodes_[id].matchers) matcher = matchers[matcher];
     }
   }
@@ -412,7 +424,7 @@ void Fleet::StepMatcher(size_t id) {
     Adopt(id, store_);
     self.read_version = store_->version;
     self.read_at = now;
-    self.lender.OnRead(now, LongestLease(kDeadline));
+    self.lender.own().OnRead(now, LongestLease(kDeadline));
   }
   if (!node.state) return;
   if (Every(kBeat, id)) {
@@ -425,6 +437,13 @@ void Fleet::StepMatcher(size_t id) {
     const bool live = now < link.heard_at + kPatience;
     self.lender.Aim(now, link.session, live ? 1 : 0, live ? kHostBudget : 0);
     linked += live ? 1 : 0;
+  }
+  for (const auto& [host, link] : self.hosts) {
+    if (!self.lender.own().OwesDeposit(now, link.session)) continue;
+    Send(id, host, [this, to = host, deposit = self.lender.Deposit(now, link.session)] {
+      nodes_[to].host->spender.OnDeposit(Clock(to), deposit);
+      nodes_[to].host->show_at = Clock(to);
+    });
   }
   std::erase_if(self.hosts, [&](const auto& link) { return now > link.second.heard_at + kEscrowTerm; });
   for (const auto& [host, link] : self.hosts) {
@@ -455,7 +474,7 @@ void Fleet::StepMatcher(size_t id) {
 }
 
 void Fleet::Feed(size_t id, size_t to, uint64_t session, Duration length) {
-  Lender& lender = nodes_[id].matcher->lender;
+  Lenders& lender = nodes_[id].matcher->lender;
   const wire::Sublease lease = lender.capped() ? lender.Lease(Clock(id), session, length) : wire::Sublease();
   Send(id, to, [this, to, lease, deadline = now_ + kDeadline] {
     Host& host = *nodes_[to].host;
@@ -478,13 +497,33 @@ void Fleet::ChooseMatcher(size_t id) {
   if ((!silent && now > self.matcher_heard_at) || !Every(FromMillis(50), id)) return;
   std::vector<membership::Attachment::Candidate> candidates;
   for (const size_t matcher : nodes_[id].matchers) {
-    const bool takes = answers(matcher) && nodes_[matcher].matcher->lender.TakesHosts(Clock(matcher));
-    candidates.push_back({nodes_[matcher].name, answers(matcher), takes});
+    if (!answers(matcher)) continue;
+    const Lender& lender = nodes_[matcher].matcher->lender.own();
+    const bool takes = lender.TakesHosts(Clock(matcher));
+    const std::string& name = nodes_[matcher].name;
+    candidates.push_back(
+        {name, true, takes, self.spender.ShelterAt(now, name, takes, lender.TakesLodgers(Clock(matcher)))});
   }
   if (!self.attachment.Update(now, candidates)) return;
   self.left = std::exchange(self.matcher, IdOf(self.attachment.matcher()));
-  self.spender.MoveTo(self.attachment.matcher());
+  self.spender.MoveTo(self.attachment.place());
+  if (const auto request = self.spender.CheckOut(now)) Show(id, IdOf(self.spender.heir()), *request);
   self.show_at = now;
+}
+
+void Fleet::Show(size_t id, size_t to, wire::Session session) {
+  session.set_echo_us(Stamp(Clock(to)));
+  Send(id, to, [this, id, to, session] {
+    Matcher& matcher = *nodes_[to].matcher;
+    if (const auto link = matcher.hosts.find(id);
+        link != matcher.hosts.end() && link->second.session != session.id())
+      matcher.lender.Aim(Clock(to), link->second.session, 0, 0);
+    matcher.hosts[id] = {session.id(), Clock(to)};
+    const std::optional<wire::Deposit> release = matcher.lender.OnSession(Clock(to), session);
+    Send(to, id, [this, id, deposit = release ? *release : matcher.lender.Deposit(Clock(to), session.id())] {
+      nodes_[id].host->spender.OnDeposit(Clock(id), deposit);
+    });
+  });
 }
 
 void Fleet::StepHost(size_t id) {
@@ -499,17 +538,7 @@ void Fleet::StepHost(size_t id) {
     session->set_echo_us(Stamp(Clock(*self.matcher)));
     if (const std::optional<size_t> to = std::exchange(self.left, {}))
       Send(id, *to, [this, to, session] { nodes_[*to].matcher->lender.OnEnded(Clock(*to), *session); });
-    Send(id, *self.matcher, [this, id, to = *self.matcher, session] {
-      Matcher& matcher = *nodes_[to].matcher;
-      if (const auto link = matcher.hosts.find(id);
-          link != matcher.hosts.end() && link->second.session != session->id())
-        matcher.lender.Aim(Clock(to), link->second.session, 0, 0);
-      matcher.hosts[id] = {session->id(), Clock(to)};
-      matcher.lender.OnSession(Clock(to), *session);
-      Send(to, id, [this, id, deposit = matcher.lender.Deposit(Clock(to), session->id())] {
-        nodes_[id].host->spender.OnDeposit(deposit);
-      });
-    });
+    Show(id, *self.matcher, *session);
   }
   if (!node.state) return;
   const bool capped = node.state->caps.contains(node.region) || node.state->caps.contains(kFleet);

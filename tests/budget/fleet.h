@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "tariff/budget/apportion.h"
-#include "tariff/budget/lender.h"
+#include "tariff/budget/lenders.h"
 #include "tariff/budget/spender.h"
 #include "tariff/economy/meter.h"
 #include "tariff/membership/attachment.h"
@@ -37,6 +37,8 @@ class Fleet {
     double need = 4;
     // Hosts are sent work in spells, and their subleases lapse in between.
     bool bursty = false;
+    // All of a region's hosts prefer the same matchers, as those of a small region do.
+    bool one_shard = false;
   };
   enum class Kind { kCoordinator, kMatcher, kHost, kStore };
   using Nodes = std::vector<size_t>;
@@ -69,11 +71,15 @@ class Fleet {
   Nodes Region(int region) const;
   Nodes Everyone() const;
   Nodes Pick(Nodes nodes, double fraction);
+  // The matcher that feeds a running host.
+  size_t MatcherOf(size_t host) const { return *nodes_[host].host->matcher; }
   size_t planner() const { return store_->planner; }
 
   void Kill(const Nodes& nodes);
   // Under the same names, with no memory.
   void Start(const Nodes& nodes);
+  // The same, but a host's machine has kept its session.
+  void Resume(const Nodes& nodes);
   void Pause(const Nodes& nodes, bool paused = true);
   // What the first send to the second is lost. Returns a name for Heal.
   int Cut(const Nodes& from, const Nodes& to, bool both_ways = true);
@@ -123,7 +129,7 @@ class Fleet {
     std::optional<Version> predecessor{};
   };
   struct Matcher {
-    Lender lender;
+    Lenders lender;
     // Of its last read.
     std::optional<Version> read_version;
     Time read_at = kLongAgo;
@@ -167,6 +173,7 @@ class Fleet {
     std::optional<Host> host;
     // The newest that it has had, through restarts.
     Version seen{};
+    std::shared_ptr<SessionMemory> memory{};
   };
   struct Partition {
     std::set<size_t> from;
@@ -204,6 +211,7 @@ class Fleet {
   void StepMatcher(size_t id);
   void Feed(size_t id, size_t to, uint64_t session, Duration length);
   void ChooseMatcher(size_t id);
+  void Show(size_t id, size_t to, wire::Session session);
   void StepHost(size_t id);
   void Audit();
 

@@ -207,6 +207,22 @@ TEST_P(RandomLeaseFaults, NoSecondPassesABudgetAndAllOfItIsLeasedAfterwards) {
   }
 }
 
+TEST_P(RandomLeaseFaults, NoHeirLendsWhatAnotherDoes) {
+  constexpr uint64_t kSeedsInATest = 15;
+  for (uint64_t seed = GetParam() * kSeedsInATest; seed < (GetParam() + 1) * kSeedsInATest; ++seed) {
+    Fleet::Options options = RandomOptions(seed);
+    options.regions = 1;
+    options.bursty = false;
+    options.one_shard = seed % 4 != 0;
+    Fleet fleet(options);
+    RandomSplits(fleet, seed);
+    fleet.Run(kElection + kLeaseTerm + 2 * kEscrowTerm);
+    EXPECT_GT(fleet.Run(3s).leased, 0.98) << "seed " << seed;
+    EXPECT_LE(fleet.peak_leased(), 1 + 1e-6) << "seed " << seed;
+    EXPECT_LE(fleet.peak_spend(), 1.05) << "seed " << seed;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomLeaseFaults, testing::Range<uint64_t>(0, 8));
 
 }  // namespace

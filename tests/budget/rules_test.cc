@@ -53,7 +53,7 @@ class LeaseRules : public testing::Test {
     const wire::Session session = host.Show(now_).value();
     matcher.OnSession(now_, session);
     const wire::Deposit deposit = matcher.Deposit(now_, session.id());
-    if (deposits_arrive_) host.OnDeposit(deposit);
+    if (deposits_arrive_) host.OnDeposit(now_, deposit);
     matcher.Aim(now_, session.id(), 1, kCap);
     return session.id();
   }
@@ -184,6 +184,21 @@ TEST_F(LeaseRules, ASuccessorWaitsOutTheLeaseAndThenTheFloorOfAMatcherThatItCann
   EXPECT_EQ(PoolOfB(successor, 5s), kCap);
 }
 
+// `b` may have been granted it while the store was down.
+TEST_F(LeaseRules, AFloorThatWasLentCountsForAMatcherThatASuccessorCannotHear) {
+  Settle(kEscrowTerm, 0, 0);
+  for (const bool retired : {false, true}) {
+    Giver successor(now_, {Version{2}, kLongAgo}, CapId(), kCap, Listing({{"a", 0.5}, {"b", 0}}));
+    if (retired) successor.OnVersion(now_, kCap, Listing({{"b", 0}}));
+    for (int round = 0; round < 3 && !retired; ++round) {
+      now_ += kHoldingPeriod;
+      Report(a_, successor);
+      Deliver(Grants(successor));
+    }
+    EXPECT_EQ(successor.Withheld(now_), kCap / 2) << retired;
+  }
+}
+
 TEST_F(LeaseRules, AHostIsAdmittedOnlyOnceARollWithItIsKept) {
   ASSERT_TRUE(giver_.ProposeRolls(now_));
   other_host_.MoveTo("a");
@@ -267,7 +282,7 @@ TEST_F(LeaseRules, AFloorIsFreeOnceEveryHostHasTakenALowerEscrow) {
 TEST_F(LeaseRules, ADepositThatWasOvertakenBringsNoEscrowBack) {
   const wire::Deposit overtaken = a_.Deposit(now_, session_);
   Settle(2 * kHoldingPeriod, 0, 0);
-  host_.OnDeposit(overtaken);
+  host_.OnDeposit(now_, overtaken);
   a_ = Matcher("a");
   Beat(host_, a_);
   EXPECT_EQ(a_.Pool(now_ + 2s), 0);

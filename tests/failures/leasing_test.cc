@@ -207,11 +207,9 @@ TEST(Rolls, NoneIsBelievedOnceThePlannerHasGoneOnWithoutAMajority) {
   }
 }
 
-TEST(KnownBugOfTakeovers, WithoutAPlannerNoFloorFollowsItsHostsAndNoneThatRestartsIsAdmitted) {
-  for (const Kind victim : {Kind::kMatcher, Kind::kHost}) {
-    const int64_t refused = RefusedAfterLosingThePlanner(true, victim);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
-  }
+TEST(Leasing, WithoutAPlannerAFloorFollowsItsHostsAndOneThatRestartsKeepsItsPlace) {
+  for (const Kind victim : {Kind::kMatcher, Kind::kHost})
+    EXPECT_EQ(RefusedAfterLosingThePlanner(true, victim), 0);
 }
 
 TEST(KnownBugOfTakeovers, WithoutAPlannerAMatcherThatIsDownForFiveSecondsLosesItsFloor) {

@@ -23,15 +23,14 @@ void Restore(Reshaping& trial, const wire::State& backup, Version version, Durat
   for (const NodeId member : members) trial.engine().Start(member);
 }
 
-TEST(KnownBugOfFloors, ADeadCellThatCouldSpendTheWholeBudgetKeepsItsFloorThroughARestore) {
+TEST(SilentCell, ThatCouldSpendTheWholeBudgetLeavesTheOthersTheirBaselinesThroughARestore) {
   Reshaping trial(Script(16s, kTwoCells),
                   WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(3.6); }));
   trial.Until(4s);
   trial.KillCell(1);
   Restore(trial, wire::State(trial.newest()), Version{1000}, 6s);
   trial.run().Finish();
-  EXPECT_LT(trial.Unanswered(12s), 600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(12s), 0), "Unanswered");
+  EXPECT_EQ(trial.Unanswered(12s), 0);
   EXPECT_LE(trial.MostLanes(2s, 16s), 1.05 * 3.6);
 }
 

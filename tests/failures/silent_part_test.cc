@@ -184,8 +184,8 @@ TEST(SilentPart, IsCountedAfterARestoreThatNobodyRecallsThoughItsRegionIsHeard) 
 }
 
 // The working matcher is cut off with half of the hosts, and its lease has yet to end at the restore.
-TEST(KnownBugOfFloors, HostsThatLeftASilentMatcherGetNothingIfCoordinatorsRestartAtARestore) {
-  for (const Forget who : {Forget::kNobody, Forget::kCoordinators}) {
+TEST(KnownBugOfFloors, HostsThatLeftASilentMatcherGetNothingIfRoutersAndCoordinatorsRestartAtARestore) {
+  for (const Forget who : {Forget::kNobody, Forget::kCoordinators, Forget::kBoth}) {
     Reshaping trial(Script(24s, "regions.east = { hosts = { gen2 = 8 }, rate = 600 }"),
                     WithFirstPolicy(CapAt(3)));
     const std::vector<NodeId> hosts = trial.run().fleet().layout().Find(Kind::kHost);
@@ -199,7 +199,7 @@ TEST(KnownBugOfFloors, HostsThatLeftASilentMatcherGetNothingIfCoordinatorsRestar
     EXPECT_LE(trial.MostLanes(2s, 24s), 1.05 * 3);
     int answers = 0;
     for (int host = 0; host < 4; ++host) answers += trial.Answers(hosts[host], 21s, 24s);
-    if (who == Forget::kNobody) {
+    if (who != Forget::kBoth) {
       EXPECT_GT(answers, 300);
     } else {
       EXPECT_NONFATAL_FAILURE(EXPECT_GT(answers, 300), "answers");

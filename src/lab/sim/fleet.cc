@@ -61,6 +61,7 @@ MachineId Fleet::AddBeside(NodeId node, MachineSpec spec) {
   spec.rack = room_.RackFor(place, spec);
   const MachineId machine = engine_.Add(std::move(spec));
   rows_.resize(engine_.size());
+  sessions_.resize(engine_.size());
   places_.resize(engine_.size(), -1);
   places_[machine] = node;
   return machine;
@@ -166,6 +167,8 @@ std::shared_ptr<Role> Fleet::BootHost(NodeId id, Machine& machine) {
   config.matchers = layout_.Addresses(layout_.cells[node.cell].matchers);
   config.coordinators = layout_.UplinksOf(id);
   config.seed = machine.random().Next();
+  if (!sessions_[id]) sessions_[id] = std::make_shared<budget::SessionMemory>();
+  config.memory = sessions_[id];
   Ranker& own = rankers_[node.hardware];
   std::unique_ptr<Ranker> ranker = options_.wrap_ranker ? options_.wrap_ranker(node, own) : nullptr;
   auto ledger = std::make_unique<HostLedger>(
@@ -221,6 +224,7 @@ void Fleet::Carry(const Moment& moment, const Action& action) {
 
 void Fleet::Replace(Node& node) {
   ++node.replacements;
+  sessions_[&node - layout_.nodes.data()] = nullptr;
   if (node.kind != Node::Kind::kMatcher) return;
   const std::string old = std::exchange(node.address, node.OwnName() + ":1");
   engine_.paths().Readdress(old, node.address);

@@ -89,8 +89,9 @@ class Fleet {
   wire::Policy first_policy_;
   std::deque<fennel::Ranker> rankers_;  // by class
   std::map<NodeId, fennel::ValueModel> models_;
-  std::deque<RowBuffer> rows_;  // by machine
-  std::vector<NodeId> places_;  // by machine; -1 for none
+  std::deque<RowBuffer> rows_;                                    // by machine
+  std::vector<std::shared_ptr<budget::SessionMemory>> sessions_;  // by machine
+  std::vector<NodeId> places_;                                    // by machine; -1 for none
   Instant start_{0};
   LeaseWatch leases_;
   Engine engine_;

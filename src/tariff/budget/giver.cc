@@ -1,9 +1,12 @@
 #include "tariff/budget/giver.h"
 
 #include <cmath>
+#include <tuple>
 #include <utility>
 
 #include "tariff/budget/divide.h"
+#include "tariff/budget/estate.h"
+#include "tariff/budget/stand_in.h"
 
 namespace tariff::budget {
 namespace {
@@ -21,14 +24,25 @@ double Giver::Account::Bound(Time now, double share) const {
   return complete ? std::min(share, per_lane.At(now) * lanes) : share;
 }
 
-double Giver::Account::FloorCount(Time now) const {
-  return std::min(Bound(now, floor.At(now)), complete ? spread.At(now) * (lanes + Leaving(now)) : HUGE_VAL);
+double Giver::Account::Shrunk(Time now, double share) const {
+  return std::min(Bound(now, share), complete ? spread.At(now) * (lanes + Leaving(now)) : HUGE_VAL);
 }
 
-void Giver::Account::Leave(Time now, double host_lanes) {
+double Giver::Account::FloorCount(Time now) const {
+  return std::max(Shrunk(now, floor.At(now)), std::min(brought.At(now), brought_per_lane * guest_lanes));
+}
+
+double Giver::Account::Count(Time now) const {
+  return std::max(lease_shrinks ? Shrunk(now, lease.At(now)) : Bound(now, lease.At(now)), FloorCount(now));
+}
+
+void Giver::Account::Leave(Time now, double host_lanes, const wire::Holding& finder) {
+  const Duration longest = NoShorter(kLeaving);
+  const Duration stated = NoShorter(std::clamp(Duration(finder.leaving_us()), {}, longest));
   lanes -= host_lanes;
+  if (finder.has_brought()) gone_to[finder.matcher()] += host_lanes;
   leaving = Leaving(now) + host_lanes;
-  left_at = now + NoShorter(kLeaving);
+  left_at = std::max(left_at, now + (finder.has_leaving_us() ? std::min(stated, longest) : longest));
 }
 
 void Giver::Account::CountWaiting() {
@@ -62,6 +76,12 @@ Giver::Giver(Time now, Office office, wire::CapId cap, double lanes, const wire:
     account.complete = false;
     account.lease.Add(now, 1, office_.since + NoShorter(kLeaseTerm));
     account.floor.Add(now, entry.floor(), now + NoShorter(kFloorTerm));
+    account.first_entry = entry.floor();
+    for (const wire::Floors::Entry& other : floors.entries()) {
+      if (&other != &entry && other.region() == entry.region() && other.heirs().empty() &&
+          !other.matcher().ends_with(kStandIn) && !entry.matcher().ends_with(kStandIn))
+        account.heirs[HeirId(other.matcher())] = 0;
+    }
   }
   filled_.Add(now, 1, now + kElection);
   OnVersion(now, lanes, floors);
@@ -78,8 +98,53 @@ void Giver::Stretch(Time now) {
 
 Giver::Account& Giver::Open(const std::string& matcher) {
   const auto [account, added] = accounts_.try_emplace(matcher);
-  if (added) account->second.acknowledged = serial_ + 1;
+  if (added) {
+    account->second.acknowledged = serial_ + 1;
+    account->second.id = HeirId(matcher);
+  }
   return account->second;
+}
+
+void Giver::LowerUnheard(Time now, Account& account, double floor) const {
+  if (!account.inherited || !account.last.matcher().empty() ||
+      floor + account.borrowed >= account.floor.At(now))
+    return;
+  account.floor = {};
+  account.floor.Add(now, floor + account.borrowed, opened_at_ + NoShorter(kFloorTerm));
+}
+
+void Giver::PassOn(Time now, const Account& account, double floor) {
+  for (auto& [matcher, other] : accounts_) {
+    if (floor <= 0 || &other == &account || !other.inherited || !account.heirs.contains(other.id)) continue;
+    other.borrowed += floor;
+    return other.floor.Add(now, Within(other.floor.At(now) + floor, 1), opened_at_ + NoShorter(kFloorTerm));
+  }
+}
+
+void Giver::FindUnstored(Time now) {
+  borrows_ = false;
+  for (auto& [matcher, account] : accounts_) {
+    const bool unstored =
+        account.stored && std::max(account.Live(now) ? account.aimed_floor : 0,
+                                   account.Shrunk(now, account.floor.At(now))) > *account.stored + kRounding;
+    account.unstored_since = unstored ? std::min(account.unstored_since, now) : kNever;
+    borrows_ |= unstored;
+  }
+}
+
+// Rule 6. The next planner takes a matcher that can use under half of its stored floor to have lent it.
+double Giver::Covered(Time now, const Account& account) const {
+  if (!borrows_) return *account.stored;
+  double spare = 0;
+  for (const auto& [matcher, other] : accounts_) {
+    if (&other == &account || !other.stored || other.listed_region != account.listed_region) continue;
+    const double stored = std::min(*other.stored, other.released);
+    const double used = other.Shrunk(now, other.floor.At(now));
+    spare += used < stored / 2 ? stored - used : std::min(0.0, *other.stored - used);
+  }
+  if (spare < -kRounding)
+    return Within(*account.stored + spare, std::max(0.0, *account.stored / 2 - kRounding));
+  return *account.stored + (account.unstored_since <= now - kUnstored ? spare : 0);
 }
 
 void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
@@ -87,21 +152,22 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
   absl::flat_hash_set<std::string> listed;
   for (const wire::Floors::Entry& entry : floors.entries()) {
     Account& account = Open(entry.matcher());
-    // Of one that it has never heard, it knows only what is stored.
-    if (account.inherited && account.last.matcher().empty() && entry.floor() < account.entry) {
-      account.floor = {};
-      account.floor.Add(now, entry.floor(), opened_at_ + NoShorter(kFloorTerm));
-    }
+    if (entry.floor() < account.entry) LowerUnheard(now, account, entry.floor());
     account.entry = account.stored = entry.floor();
     account.listed_region = entry.region();
     if (account.region.empty()) account.region = entry.region();
     listed.insert(entry.matcher());
     if (entry.heirs().empty()) continue;
-    account.heirs.assign(entry.heirs().begin(), entry.heirs().end());
+    account.successors.assign(entry.heirs().begin(), entry.heirs().end());
     account.complete = false;
     account.floor.Clear();
     account.floor.Add(now, entry.floor(), kNever);
   }
+  std::vector<const Account*> retired;
+  for (auto& [matcher, account] : accounts_) {
+    if (!listed.contains(matcher) && std::exchange(account.inherited, false)) retired.push_back(&account);
+  }
+  for (const Account* account : retired) PassOn(now, *account, account->FloorCount(now));
   std::erase_if(accounts_, [&](const auto& named) {
     const auto& [matcher, account] = named;
     return !listed.contains(matcher) && (account.entry || now > account.echo.heard_at + kLeaseTerm);
@@ -110,11 +176,15 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
 }
 
 void Giver::KeepTo(std::span<const wire::Floors* const> earlier) {
-  for (auto& [matcher, account] : accounts_) account.released = 1;
+  for (auto& [matcher, account] : accounts_)
+    std::tie(account.released, account.listed_before) = std::pair(1, true);
   for (const wire::Floors* floors : earlier) {
     absl::flat_hash_map<std::string, double> listed;
     for (const wire::Floors::Entry& entry : floors->entries()) listed[entry.matcher()] = entry.floor();
-    for (auto& [matcher, account] : accounts_) account.released = std::min(account.released, listed[matcher]);
+    for (auto& [matcher, account] : accounts_) {
+      account.listed_before &= listed.contains(matcher);
+      account.released = std::min(account.released, listed[matcher]);
+    }
   }
 }
 
@@ -128,7 +198,9 @@ void Giver::OnHolding(Time now, const wire::Holding& holding) {
     if (former == accounts_.end()) continue;
     former->second.ended.insert(ended.session());
     if (const auto session = former->second.sessions.extract(ended.session()))
-      former->second.Leave(now, session.mapped().lanes);
+      former->second.Leave(now, session.mapped().lanes, holding);
+    if (const auto guest = former->second.guests.extract(ended.session()))
+      former->second.guest_lanes -= guest.mapped();
     former->second.CountWaiting();
   }
   Account& account = Open(holding.matcher());
@@ -143,10 +215,16 @@ void Giver::OnHolding(Time now, const wire::Holding& holding) {
     account.assured_until = now + NoShorter(kAssuranceTerm);
   }
   if (holding.epoch() == Number(office_.epoch) && holding.serial() >= account.acknowledged &&
-      holding.serial() <= serial_)
+      holding.serial() <= serial_) {
+    const double usable = holding.has_usable_floor() ? holding.usable_floor() : holding.held().floor();
+    const double lent =
+        usable < account.first_entry / 2 ? Within(account.first_entry - holding.bequeathed(), 1) : 0;
+    if (account.inherited) PassOn(now, account, account.borrowed + lent);
     Acknowledge(now, account);
+  }
   account.CountWaiting();
   FindHosts(now, account);
+  OnEstate(now, account);
 }
 
 // Rule 3. The process that took a grant was running after that was sent, so any other of its name has ended.
@@ -157,6 +235,8 @@ void Giver::Acknowledge(Time now, Account& account) const {
   account.acknowledged = serial;
   account.inherited = false;
   account.lease.DropThrough(serial);
+  account.brought.DropThrough(serial);
+  account.lease_shrinks = holding.lease_shrinks();
   // Only a session that is counted can have an escrow.
   if (!holding.young() || (account.complete && account.sessions.empty() && account.rolled.empty())) {
     account.floor.DropThrough(serial);
@@ -169,6 +249,7 @@ void Giver::Acknowledge(Time now, Account& account) const {
     });
     for (const auto& [host, lanes] : std::exchange(account.rolled, {})) account.lanes -= lanes;
     account.complete = true;
+    absl::erase_if(account.heirs, [&](const auto& heir) { return heir.second <= serial; });
   }
   account.lease.Add(now, Within(holding.held().lease(), 1), now + NoShorter(kLeaseTerm), serial);
   account.floor.Add(now, Within(holding.held().floor(), 1), now + NoShorter(kFloorTerm), serial);
@@ -202,7 +283,7 @@ Giver::Counts Giver::Count(Time now) const {
   for (const auto& [matcher, account] : accounts_) {
     double count = account.Count(now);
     if (const auto share =
-            account.inherited && account.heirs.empty() ? left.find(account.listed_region) : left.end();
+            account.inherited && account.successors.empty() ? left.find(account.listed_region) : left.end();
         share != left.end()) {
       count = std::min(count, share->second);
       share->second -= count;
@@ -269,7 +350,8 @@ std::optional<wire::Terms> Giver::Fit(Time now, const Account& account, double r
   if (!rolls_.empty() && account.listed_region != account.region) return std::nullopt;
   wire::Terms terms;
   terms.set_lease(Within(account.aimed_lease, std::max(room, 0.0)));
-  terms.set_floor(std::min({account.aimed_floor, terms.lease(), *account.stored}));
+  const double covered = Covered(now, account);
+  terms.set_floor(std::min({account.aimed_floor, terms.lease(), covered}));
   terms.set_per_lane(PerLane());
   terms.set_spread(account.aimed_spread);
   const double bound = account.complete ? std::max(account.per_lane.At(now), terms.per_lane()) *
@@ -278,7 +360,7 @@ std::optional<wire::Terms> Giver::Fit(Time now, const Account& account, double r
   // What it already holds must fit too, since new sessions can spend that.
   const double floor = std::min(account.floor.At(now), bound);
   const double lease = std::min(account.lease.At(now), bound);
-  if (std::max(floor, lease) > room + kRounding || floor > *account.stored + kRounding) return std::nullopt;
+  if (std::max(floor, lease) > room + kRounding || floor > covered + kRounding) return std::nullopt;
   return terms;
 }
 
@@ -289,7 +371,13 @@ wire::Terms Giver::Renewal(Time now, const Account& account, bool keep) const {
   const wire::Terms& held = account.last.held();
   wire::Terms terms;
   terms.set_lease(Within(held.lease(), std::max(account.aimed_lease, least)));
-  terms.set_floor(Within(held.floor(), std::min(*account.stored, std::max(account.aimed_floor, least))));
+  // It may have been granted a part of the others'.
+  double stored = *account.stored;
+  for (auto other = accounts_.begin(); other != accounts_.end() && stored < held.floor(); ++other) {
+    if (&other->second != &account && other->second.listed_region == account.listed_region)
+      stored += other->second.entry.value_or(0);
+  }
+  terms.set_floor(Within(held.floor(), std::min(stored, std::max(account.aimed_floor, least))));
   terms.set_per_lane(Within(held.per_lane(), 1));
   terms.set_spread(Within(held.spread(), 1));
   return terms;
@@ -329,11 +417,18 @@ std::vector<wire::Grant> Giver::Grants(Time now) {
   // What is taken then cannot be given back.
   const bool stuck = recovering || counts.silent >= 1;
   MakeUp(now, stuck);
+  // With rolls, it would find hosts that move.
+  const bool blind = recovering && std::ranges::any_of(accounts_, [](const auto& named) {
+                       return named.second.inherited && !named.second.complete;
+                     });
+  PassRevocations(now);
+  FindUnstored(now);
   const auto differ = [](double a, double b) { return std::abs(a - b) > kWorthSending * std::max(a, b); };
   for (auto& named : accounts_) {
     Account& account = named.second;
     const auto moves = [&](double lease, double spread) {
-      return differ(lease, account.granted.lease()) || differ(spread, account.granted.spread()) ||
+      return blind != account.blind || differ(lease, account.granted.lease()) ||
+             differ(spread, account.granted.spread()) ||
              differ(1 - account.aimed_withheld.wholly, 1 - account.withheld.wholly) ||
              differ(1 - account.aimed_withheld.from_depth, 1 - account.withheld.from_depth);
     };
@@ -349,6 +444,7 @@ std::vector<wire::Grant> Giver::Grants(Time now) {
     const wire::Terms terms = fit ? *fit : Renewal(now, account, stuck);
     if (account.answered && !moves(terms.lease(), terms.spread()) && (account.admitted || !fit)) continue;
     account.withheld = account.aimed_withheld;
+    account.blind = blind;
     grants.push_back(Give(now, account, terms, fit.has_value()));
     free -= account.Count(now) - before;
     of_region += account.Count(now) - before;
@@ -358,7 +454,9 @@ std::vector<wire::Grant> Giver::Grants(Time now) {
 }
 
 wire::Grant Giver::Give(Time now, Account& account, wire::Terms terms, bool admits) {
-  const uint64_t serial = ++serial_;
+  const uint64_t serial = account.last_serial = ++serial_;
+  wire::Grant grant;
+  Bequeath(now, account, grant);
   // Timed from the read, so that a successor knows when they end.
   const Time lease_until = read_at_ + kLeaseTerm;
   // A first floor need not wait, if it ends with the lease.
@@ -377,7 +475,6 @@ wire::Grant Giver::Give(Time now, Account& account, wire::Terms terms, bool admi
   account.granted = terms;
   account.admitted = admits;
 
-  wire::Grant grant;
   *grant.mutable_cap() = cap_;
   grant.set_matcher(account.last.matcher());
   grant.set_process(account.last.process());
@@ -388,6 +485,7 @@ wire::Grant Giver::Give(Time now, Account& account, wire::Terms terms, bool admi
   grant.set_floor_until_us(account.echo.Translate(floor_until));
   grant.set_withheld(account.withheld.wholly);
   grant.set_baselines_only(account.withheld.from_depth);
+  grant.set_admits_nobody(account.blind);
   grant.set_answers(account.last.number());
   if (admits) grant.set_admits(account.last.number());
   return grant;
@@ -397,18 +495,26 @@ std::optional<wire::Floors> Giver::Propose(Time now) {
   wire::Floors floors;
   bool changed = false;
   const auto need = [&](const Account& account) {
-    return account.Live(now) ? std::max(account.floor.At(now), account.aimed_floor) : account.FloorCount(now);
+    return std::max(account.FloorCount(now),
+                    account.Live(now) ? std::max(account.floor.At(now), account.aimed_floor) : 0);
   };
   // After a restart of all, nobody is admitted for an escrow's term unless the stored floors fit the cap.
   double all_needed = 0;
   for (const auto& [matcher, account] : accounts_) all_needed += need(account);
   const double margin = std::clamp(std::sqrt(1 / std::max(all_needed, kRounding)), 1.0, kStoredMargin);
+  // The next planner must know whom to disinherit.
+  absl::flat_hash_set<uint32_t> heirs;
+  for (const auto& [matcher, account] : accounts_) {
+    if (account.FloorCount(now) <= 0) continue;
+    for (const auto& [heir, serial] : account.heirs) heirs.insert(heir);
+  }
   for (auto& [matcher, account] : accounts_) {
     const bool live = account.Live(now);
     const auto is_known = [&](const std::string& heir) { return accounts_.contains(heir); };
-    const bool replaced = !account.heirs.empty() && std::ranges::all_of(account.heirs, is_known);
+    const bool replaced = !account.successors.empty() && std::ranges::all_of(account.successors, is_known);
     if (replaced ||
-        (now > account.echo.heard_at + kLeaseTerm && account.Count(now) + account.assured.At(now) <= 0)) {
+        (now > account.echo.heard_at + kLeaseTerm && account.Count(now) + account.assured.At(now) <= 0 &&
+         !(account.stored && heirs.contains(account.id)))) {
       changed |= account.entry.has_value();
       account.stored.reset();
       continue;
@@ -418,7 +524,7 @@ std::optional<wire::Floors> Giver::Propose(Time now) {
     const bool serves = needed <= before && before <= needed * margin * margin + kRounding;
     wire::Floors::Entry& entry = *floors.add_entries();
     entry.set_matcher(matcher);
-    entry.mutable_heirs()->Assign(account.heirs.begin(), account.heirs.end());
+    entry.mutable_heirs()->Assign(account.successors.begin(), account.successors.end());
     entry.set_region(account.region);
     entry.set_floor(serves ? before : std::min(1.0, needed * (live ? margin : 1)));
     changed |= !account.entry || !serves || account.listed_region != account.region;

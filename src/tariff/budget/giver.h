@@ -97,6 +97,17 @@ class Giver {
     double wholly = 0;
     double from_depth = 0;
   };
+  // Rule 15: a matcher's wish that its heirs use none of its wills until some time.
+  struct Revocation {
+    uint64_t process = 0;
+    // By its clock, and no earlier by the giver's.
+    int64_t until_us = 0;
+    Time until;
+    Time asked_at;
+    // Every grant to an heir from this one on carries it, until the heir has taken one.
+    uint64_t serial = 0;
+    bool done = false;
+  };
   struct Account {
     // Each is at least what the matcher, its hosts or its successor can hold.
     Outstanding lease;
@@ -112,6 +123,15 @@ class Giver {
     // Rule 12. Lanes that have left, and for which it may still lend to the others until then.
     double leaving = 0;
     Time left_at = kLongAgo;
+    // A matcher of release 0.4.0 keeps to its spread only once its lease has ended.
+    bool lease_shrinks = false;
+    // Rule 14: what it can lend with a lost matcher's floor, and the lanes of the sessions that it then had.
+    Outstanding brought;
+    double brought_per_lane = 0;
+    absl::flat_hash_map<uint64_t, uint32_t> guests;
+    double guest_lanes = 0;
+    // By heir: the lanes of its own hosts that have gone there as guests.
+    std::map<std::string, double> gone_to;
     // Sessions that their hosts have ended, and that the matcher may still list.
     absl::flat_hash_set<uint64_t> ended;
     // The lanes of the sessions that it lists, and that are neither counted nor ended.
@@ -131,12 +151,25 @@ class Giver {
     // listed.
     std::optional<double> entry;
     std::optional<double> stored;
-    // The least in those earlier versions.
+    // The least in those earlier versions, and whether all of them list it.
     double released = 1;
+    bool listed_before = true;
+    // In the version that this planner began with.
+    double first_entry = 0;
+    // Rule 6: what an earlier planner may have granted it of others' stored floors, while it is `inherited`.
+    double borrowed = 0;
+    // Since when it has been aimed at a floor above the stored one.
+    Time unstored_since = kNever;
     // It was listed when this planner took office, and has yet to show what it holds.
     bool inherited = false;
     // If it stands for a cell of release 0.3.0: the matchers whose names show that the old ones have ended.
-    std::vector<std::string> heirs;
+    std::vector<std::string> successors;
+    // Its name as an heir. The heirs that its wills may name, each with the last grant that did.
+    uint32_t id = 0;
+    absl::flat_hash_map<uint32_t, uint64_t> heirs;
+    std::optional<Revocation> revocation;
+    // The revocations that it has yet to take, by owner.
+    std::vector<std::pair<std::string, Time>> disinherited;
     // Rule 11, in lanes. Only the process that stated it can lower it before its assurances have ended.
     Outstanding assured;
     uint64_t assurer = 0;
@@ -150,16 +183,20 @@ class Giver {
     wire::Terms granted;
     Withholding withheld;
     bool admitted = false;
+    bool blind = false;
+    uint64_t last_serial = 0;
 
     bool Live(Time now) const { return now < acknowledged_at + kSilence; }
     // The most of `share` that its sessions can spend.
     double Bound(Time now, double share) const;
+    // The same by its spread too.
+    double Shrunk(Time now, double share) const;
     double FloorCount(Time now) const;
-    double Count(Time now) const { return std::max(Bound(now, lease.At(now)), FloorCount(now)); }
+    double Count(Time now) const;
     void CountWaiting();
     void Admit(Time now, uint64_t serial, bool only_admitted);
     double Leaving(Time now) const { return now < left_at ? leaving : 0; }
-    void Leave(Time now, double host_lanes);
+    void Leave(Time now, double host_lanes, const wire::Holding& finder);
   };
 
   struct Silent {
@@ -180,6 +217,20 @@ class Giver {
   Silent SumSilent(Time now, const std::string& region) const;
   Account& Open(const std::string& matcher);
   void Acknowledge(Time now, Account& account) const;
+  // Of a matcher that it has never heard, it knows only what is stored and what heirs say.
+  void LowerUnheard(Time now, Account& account, double floor) const;
+  // Counts that part of its stored floor for a matcher of its region that has not been heard, if there is
+  // one.
+  void PassOn(Time now, const Account& account, double floor);
+  void FindUnstored(Time now);
+  // The most floor that the store covers for it.
+  double Covered(Time now, const Account& account) const;
+  void OnEstate(Time now, Account& account);
+  void PassRevocations(Time now);
+  // The most that heirs can lend to those of its hosts that its last holding does not list.
+  double Bequeathed(Time now, const Account& account) const;
+  // Fills in what a grant says about heirs.
+  void Bequeath(Time now, Account& account, wire::Grant& grant) const;
   void FindHosts(Time now, const Account& finder);
   // The most share and spread that the rolls allow its region, if they allow it all its sessions.
   std::optional<Roll> Rolled(const Account& account) const;
@@ -207,6 +258,8 @@ class Giver {
   Outstanding filled_;
   Time read_at_ = kLongAgo;
   uint64_t serial_ = 0;
+  // Some account has more floor than is stored for it, or should.
+  bool borrows_ = false;
   std::map<std::string, Account> accounts_;
   std::map<std::string, double> silent_spend_;
   // It grants nothing beyond any of these. A successor finds one of them, or none at all.

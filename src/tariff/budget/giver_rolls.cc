@@ -12,7 +12,8 @@ bool Giver::ProposeRolls(Time now) {
   std::map<std::string, double> raises;
   for (const auto& [matcher, account] : accounts_) {
     if (account.region.empty()) continue;
-    Roll& roll = rolls[account.region];
+    Roll& roll = rolls.try_emplace(account.region, Roll{.leases_shrink = true}).first->second;
+    roll.leases_shrink &= account.lease_shrinks || (!account.Live(now) && account.lease.At(now) == 0);
     if (account.Live(now)) raises[account.region] += account.aimed_lease - account.Count(now);
     roll.per_lane = std::max({roll.per_lane, account.per_lane.At(now), PerLane()});
     roll.spread =
@@ -53,8 +54,9 @@ std::optional<Roll> Giver::Rolled(const Account& account) const {
     const auto is_missing = [&](uint64_t id) { return !roll.hosts->contains(HostOf(id)); };
     if (roll.per_lane < PerLane() || (roll.hosts && std::ranges::any_of(account.last.sessions(), is_missing)))
       return std::nullopt;
+    if (roll.hosts && roll.leases_shrink && !account.lease_shrinks) return std::nullopt;
     least.share = std::min(least.share, roll.share);
-    least.spread = std::min(least.spread, roll.spread);
+    if (roll.hosts) least.spread = std::min(least.spread, roll.spread);
   }
   return least;
 }
@@ -62,11 +64,13 @@ std::optional<Roll> Giver::Rolled(const Account& account) const {
 void Giver::Inherit(Time now, const Rolls& rolls) {
   for (auto& [matcher, account] : accounts_) {
     const auto found = rolls.find(account.listed_region);
-    if (found == rolls.end() || account.listed_region != account.region || !account.heirs.empty()) continue;
+    if (found == rolls.end() || account.listed_region != account.region || !account.successors.empty())
+      continue;
     const Roll& roll = found->second;
     inherited_shares_[account.region] = roll.share;
     if (account.complete || !roll.hosts) continue;
     account.complete = true;
+    if (account.inherited) account.lease_shrinks = roll.leases_shrink;
     account.per_lane.Add(now, roll.per_lane, now + NoShorter(kFloorTerm));
     account.spread.Add(now, roll.spread, now + NoShorter(kFloorTerm));
     account.rolled = *roll.hosts;
@@ -86,7 +90,7 @@ void Giver::FindHosts(Time now, const Account& finder) {
     for (int i = 0; i < holding.sessions_size(); ++i) {
       if (!holding.current(i)) continue;
       if (const auto host = account.rolled.extract(HostOf(holding.sessions(i))))
-        account.Leave(now, host.mapped());
+        account.Leave(now, host.mapped(), holding);
     }
   }
 }

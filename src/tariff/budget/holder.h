@@ -32,9 +32,8 @@ class Holder {
   double Floor(Time at) const { return at < floor_until_ ? terms_.floor() : 0; }
   double per_lane() const { return terms_.per_lane(); }
   // Rule 12: its share while hosts of so many lanes are present.
-  double ShareFor(Time at, double lanes) const {
-    return std::max(Lease(at), std::min(Floor(at), terms_.spread() * lanes));
-  }
+  double ShareFor(Time at, double lanes) const { return std::min(Share(at), terms_.spread() * lanes); }
+  double LeaseFor(Time at, double lanes) const { return std::min(Lease(at), terms_.spread() * lanes); }
   // The most that it should spend, while it makes up for a cut that others have missed.
   double ceiling() const { return ceiling_; }
   // Only baselines may take it past this.

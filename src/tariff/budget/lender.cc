@@ -16,6 +16,14 @@ constexpr Duration kAnswersGather = FromMillis(20);
 
 }  // namespace
 
+Time SentAfter(Time now, const wire::Session& message) {
+  return message.has_echo_us() ? std::clamp(FromStamp(message.echo_us()), now - kFloorTerm, now) : now;
+}
+
+Time DateOf(Time now, const wire::Session& message, const wire::Escrow& escrow) {
+  return SentAfter(now, message) - std::clamp(Duration(escrow.age_us()), {}, kFloorTerm);
+}
+
 Lender::Lender(Time now, Identity identity)
     : identity_(std::move(identity)), started_(now), rises_(identity_.process) {}
 
@@ -39,10 +47,16 @@ void Lender::OnVersion(Time now, const Caps& caps, Duration longest) {
     scope.lanes = cap->lanes;
     if (scope.holder && scope.holder->since() == cap->since) continue;
     scope.holder.emplace(cap->since, cap->lanes, cap->opening);
+    scope.estate.emplace(started_, /*unsettled=*/!cap->opening);
     scope.closing = {};
+    bequest_.shares[s] = {};
     if (closes_by_ != kNever) scope.holder->Close(now, leased_until_);
     for (auto& [id, session] : sessions_) {
-      session.admitted[s] = scope.holder->AdmitsAll();
+      session.admitted[s] = false;
+      if (scope.holder->AdmitsAll()) Admit(s, id, session);
+      for (const wire::Escrow& escrow : session.early) {
+        if (Find(escrow.cap()) == s) scope.estate->OnEscrow(id, session.lanes, escrow);
+      }
       session.escrowed[s].Clear();
       session.deposited[s] = 0;
     }
@@ -75,28 +89,98 @@ bool Lender::Admits() const {
   return std::ranges::all_of(scopes_, [](const Scope& scope) { return !scope.holder || scope.admits; });
 }
 
+bool Lender::Planned(Time now) const {
+  return std::ranges::all_of(scopes_, [&](const Scope& scope) {
+    return !scope.holder || (scope.holder->Connected(now) && !scope.admits_nobody);
+  });
+}
+
+double Lender::Granted(Time now, size_t scope) const {
+  const Scope& it = scopes_[scope];
+  const Time at = now + longest_;
+  const double bequeathed = it.estate->bequeathed();
+  return std::max(Within(it.holder->Share(at) - bequeathed, it.holder->ShareFor(at, it.present)),
+                  it.holder->LeaseFor(at, it.lately) - bequeathed);
+}
+
+double Lender::Inherited(Time now, size_t scope) const {
+  const double share = bequest_.shares[scope].now;
+  return share > 0 ? std::min(scopes_[scope].base, Granted(now, scope)) + share : 0;
+}
+
+void Lender::Bequeath(Time now, double portion, double most, Bequest& bequest) const {
+  for (size_t s = 0; s < kScopes; ++s) {
+    const std::optional<Holder>& holder = scopes_[s].holder;
+    if (!holder) continue;
+    const double floor = holder->ShareFor(now + longest_, portion_->second);
+    Bequest::Share& share = bequest.shares[s];
+    share.now += portion * std::min(floor, std::max(holder->ceiling(), kHeadroom * need_ / scopes_[s].lanes));
+    share.most += most * floor;
+    share.per_lane = std::max(share.per_lane, holder->per_lane());
+  }
+}
+
+void Lender::Inherit(Time now, Bequest bequest) {
+  for (size_t s = 0; s < kScopes; ++s) {
+    Scope& scope = scopes_[s];
+    if (!scope.holder) continue;
+    if (bequest_.shares[s].most > 0)
+      scope.brought.Add(now, scope.base + bequest_.shares[s].most, inherited_until_);
+    if (bequest_.guests.empty()) scope.base = scope.holder->Floor(now);
+    if (!bequest.guests.empty()) scope.brought_per_lane = bequest.shares[s].per_lane;
+  }
+  bequest_ = std::move(bequest);
+  update_at_ = std::min(update_at_, now);
+}
+
 // Rule 2. It looks as far ahead as a sublease can last.
 double Lender::Pool(Time now) const {
   if (!capped() || now < opens_at()) return 0;
   double pool = std::numeric_limits<double>::infinity();
-  for (const Scope& scope : scopes_) {
+  for (size_t s = 0; s < kScopes; ++s) {
+    const Scope& scope = scopes_[s];
     if (!scope.holder) continue;
     const Holder& holder = *scope.holder;
     // Without a planner, nobody else would make room for baselines that have grown.
     const double ceiling =
         std::max(holder.ceiling() * scope.lanes, holder.Connected(now) ? 0 : kHeadroom * need_);
-    pool = std::min({pool, ceiling, holder.Share(now + longest_) * scope.lanes});
+    const double share = portion_ ? holder.ShareFor(now + longest_, portion_->second)
+                                  : holder.Share(now + longest_) - scope.estate->bequeathed();
+    pool = std::min(pool, std::max(Within(share * scope.lanes, ceiling), Inherited(now, s) * scope.lanes));
   }
-  return pool;
+  return portion_ ? portion_->first * pool : pool;
 }
 
-double Lender::Reach(Time now, const Session& session) const {
+double Lender::Floor(Time now, const wire::CapId& cap) const {
+  const std::optional<size_t> s = Find(cap);
+  return s ? scopes_[*s].holder->Floor(now) : 0;
+}
+
+double Lender::EvenPart(uint64_t session) const {
+  const auto known = sessions_.find(session);
+  return known == sessions_.end()
+             ? 0
+             : Within(known->second.lanes / std::max(scopes_[0].present, scopes_[1].present), 1);
+}
+
+double Lender::Reach(Time now, uint64_t id, const Session& session) const {
   double limit = now < session.escrow_until ? session.lanes : 0;
   for (size_t s = 0; s < kScopes; ++s) {
     const Scope& scope = scopes_[s];
-    if (scope.holder)
-      limit =
-          session.admitted[s] ? std::min(limit, scope.holder->per_lane() * scope.lanes * session.lanes) : 0;
+    if (!scope.holder) continue;
+    if (Inherited(now, s) > Granted(now, s)) {
+      const bool guest = bequest_.guests.contains(id);
+      // The planner frees its own floor as its own hosts leave, and a bequest as the guests do.
+      const bool alone = std::min(scope.base, Granted(now, s)) == 0;
+      const double per_lane = !guest ? Within(Granted(now, s) / scope.present, 1)
+                              : alone
+                                  ? scope.brought_per_lane
+                                  : Within(bequest_.shares[s].now / bequest_.lanes, scope.brought_per_lane);
+      limit = std::min(limit, per_lane * scope.lanes * session.lanes);
+      if (guest) continue;
+    }
+    if (!session.admitted[s] || !scope.estate->MayLend(id)) return 0;
+    limit = std::min(limit, scope.holder->per_lane() * scope.lanes * session.lanes);
   }
   return limit;
 }
@@ -108,7 +192,7 @@ double Lender::Part(uint64_t session) const {
 
 double Lender::Reach(Time now, uint64_t session) const {
   const auto known = sessions_.find(session);
-  return known == sessions_.end() ? 0 : Reach(now, known->second);
+  return known == sessions_.end() ? 0 : Reach(now, session, known->second);
 }
 
 Time Lender::LeasedUntil(uint64_t session) const {
@@ -117,14 +201,44 @@ Time Lender::LeasedUntil(uint64_t session) const {
 }
 
 // Without a planner, a session that was forgotten could not be admitted again.
-Time Lender::EndOf(Time now, const Session& session) const {
+Time Lender::EndOf(Time now, uint64_t id, const Session& session) const {
   if (session.last && session.most == 0) return session.until;
+  Time end = std::max(session.escrow_until, session.until);
   for (size_t s = 0; s < kScopes; ++s) {
     const std::optional<Holder>& holder = scopes_[s].holder;
     if (holder && session.admitted[s] && !holder->Connected(now) && !holder->AdmitsAll()) return kNever;
+    if (holder) end = std::max(end, scopes_[s].estate->WillEnds(id));
   }
-  return std::max(
-      {session.escrow_until, session.until, short_handed_ ? session.heard_at + kEscrowTerm : kLongAgo});
+  return std::max(end, short_handed_ ? session.heard_at + kEscrowTerm : kLongAgo);
+}
+
+void Lender::Admit(size_t scope, uint64_t id, Session& session) {
+  session.admitted[scope] = true;
+  scopes_[scope].estate->Add(session.heard_at, id, session.lanes, deposits_);
+}
+
+void Lender::Forget(uint64_t id) {
+  for (Scope& scope : scopes_) {
+    if (scope.estate) scope.estate->Forget(id);
+  }
+  sessions_.erase(id);
+}
+
+void Lender::UpdateEstates(Time now) {
+  using enum Estate::Attendance;
+  for (Scope& scope : scopes_) {
+    if (!scope.estate) continue;
+    for (const auto& [id, session] : sessions_) {
+      if (!session.admitted[&scope - scopes_.data()] && !scope.holder->Connected(now))
+        scope.estate->ForgetUnlessItHasAnEscrow(id);
+      scope.estate->Note(id, now >= session.present_until ? kAbsent
+                             : session.Silent()           ? kUnanswering
+                                                          : kPresent);
+    }
+    const std::optional<Time> before = scope.estate->revokes();
+    scope.estate->Update(now);
+    if (scope.estate->revokes() > before) holdings_at_ = std::min(holdings_at_, now);
+  }
 }
 
 void Lender::Raise(Time now, Session& session, double part) {
@@ -136,26 +250,38 @@ void Lender::Raise(Time now, Session& session, double part) {
 
 void Lender::Update(Time now) {
   if (now < update_at_) return;
+  UpdateEstates(now);
   double most = 0;
-  std::array<double, kScopes> present{};
+  for (Scope& scope : scopes_) scope.present = scope.lately = 0;
   for (const auto& [id, session] : sessions_) {
     most += session.most;
-    for (size_t s = 0; s < kScopes && now < session.present_until; ++s)
-      present[s] += session.admitted[s] ? session.lanes : 0;
+    for (size_t s = 0; s < kScopes; ++s) {
+      if (session.admitted[s] && now < session.present_until) scopes_[s].present += session.lanes;
+      if (session.admitted[s] && now < CountsUntil(session)) scopes_[s].lately += session.lanes;
+    }
   }
+  inherits_ = false;
   double pool = Pool(now);
   short_handed_ = most < pool;
   for (size_t s = 0; s < kScopes; ++s) {
-    if (const Scope& scope = scopes_[s]; scope.holder)
-      pool = std::min(pool, scope.holder->ShareFor(now + longest_, present[s]) * scope.lanes);
+    if (!scopes_[s].holder) continue;
+    pool = std::min(pool, std::max(Granted(now, s), Inherited(now, s)) * scopes_[s].lanes);
+    inherits_ |= Inherited(now, s) > Granted(now, s);
   }
   // Until the planner hears of that, they would strand budget if this matcher died.
-  if (std::erase_if(sessions_, [&](const auto& named) { return now >= EndOf(now, named.second); }) > 0)
+  std::vector<uint64_t> over;
+  for (const auto& [id, session] : sessions_) {
+    if (now >= EndOf(now, id, session)) over.push_back(id);
+  }
+  for (const uint64_t id : over) Forget(id);
+  if (!over.empty()) {
     holdings_at_ = std::min(holdings_at_, now);
+    UpdateEstates(now);
+  }
   std::vector<Claim> claims;
   claims.reserve(sessions_.size());
   for (const auto& [id, session] : sessions_)
-    claims.push_back({session.weight, 0, Within(session.most, Reach(now, session))});
+    claims.push_back({session.weight, 0, Within(session.most, Reach(now, id, session))});
   const std::vector<double> aims = Divide(std::min(pool, ceiling_), claims);
   const double lent = std::reduce(aims.begin(), aims.end());
   baselines_only_ = 0;
@@ -179,8 +305,9 @@ void Lender::Update(Time now) {
     const double count = std::max(session.part, session.leased.At(now));
     room -= count;
     wanted += std::max(0.0, *aim++ - count);
-    const Time ends = now < session.escrow_until ? session.escrow_until : EndOf(now, session);
+    const Time ends = now < session.escrow_until ? session.escrow_until : EndOf(now, id, session);
     if (now < session.present_until) update_at_ = std::min(update_at_, session.present_until);
+    if (now < CountsUntil(session)) update_at_ = std::min(update_at_, CountsUntil(session));
     update_at_ = std::min({update_at_, ends, session.leased.NextFall(now, session.part + kRounding)});
   }
   if (room < -kRounding) return;
@@ -216,6 +343,7 @@ wire::Sublease Lender::Lease(Time now, uint64_t session, Duration length) {
   host.until_us = std::max(host.until_us, host.echo.Translate(host.until));
   host.leased.Add(now, host.part, host.until);
   leased_until_ = std::max(leased_until_, host.until);
+  if (inherits_) inherited_until_ = leased_until_;
   lease.set_session(session);
   lease.set_lanes(host.part);
   lease.set_until_us(host.until_us);
@@ -229,9 +357,30 @@ wire::Sublease Lender::Lease(Time now, uint64_t session, Duration length) {
 
 void Lender::OnEnded(Time now, const wire::Session& message) {
   for (const wire::EndedSession& ended : message.ended()) {
-    if (ended.matcher() == identity_.name && sessions_.erase(ended.session()) > 0)
-      update_at_ = std::min(update_at_, now);
+    // A lodger's heir may still count it as present, or have surrendered its part.
+    if (ended.matcher() != identity_.name || ended.lodging() != 0 || !sessions_.contains(ended.session()))
+      continue;
+    Forget(ended.session());
+    update_at_ = std::min(update_at_, now);
   }
+}
+
+void Lender::Evict(Time now, uint64_t session) {
+  const auto known = sessions_.find(session);
+  if (known == sessions_.end()) return;
+  known->second.admitted = {};
+  known->second.escrow_until = now;
+  update_at_ = std::min(update_at_, now);
+}
+
+void Lender::OnEscrow(Time now, uint64_t id, Session& session, const wire::Escrow& escrow) {
+  const std::optional<size_t> s = Find(escrow.cap());
+  if (!s) return session.early.push_back(escrow);
+  scopes_[*s].estate->OnEscrow(id, session.lanes, escrow);
+  update_at_ = now;
+  if (session.admitted[*s] || !scopes_[*s].holder->OnEscrow(now, escrow, started_, leased_until_)) return;
+  Admit(*s, id, session);
+  if (escrow.usual_subleases()) predecessors_longest_ = std::min(predecessors_longest_, kUsualSublease);
 }
 
 void Lender::OnSession(Time now, const wire::Session& message) {
@@ -243,19 +392,28 @@ void Lender::OnSession(Time now, const wire::Session& message) {
   if (message.last() && !std::exchange(session.last, true)) {
     for (Outstanding& escrowed : session.escrowed) escrowed.Clear();
     session.deposited = {};
+    for (Scope& scope : scopes_) {
+      if (scope.estate) scope.estate->OnLast(message.id());
+    }
     update_at_ = now;
   }
   if (added) {
     session.lanes = message.lanes();
     session.listed_in = holdings_ + 1;
+    session.leaving_until =
+        now + NoShorter(kLeaving) - NoLonger(std::clamp(Duration(message.elsewhere_us()), {}, kLeaving));
     session.ended.assign(message.ended().begin(), message.ended().end());
-    for (size_t s = 0; s < kScopes; ++s)
-      session.admitted[s] = scopes_[s].holder && scopes_[s].holder->AdmitsAll();
+    for (size_t s = 0; s < kScopes; ++s) {
+      if (scopes_[s].holder && scopes_[s].holder->AdmitsAll()) Admit(s, message.id(), session);
+      // The other hosts learn of it while the planner does.
+      if (scopes_[s].holder && scopes_[s].holder->Connected(now))
+        scopes_[s].estate->Add(now, message.id(), session.lanes, deposits_);
+    }
     holdings_at_ = std::min(holdings_at_, now);
   }
-  if (now >= session.present_until) update_at_ = now;
-  const Time sent_after = message.has_echo_us() ? std::min(now, FromStamp(message.echo_us())) : now;
-  session.present_until = std::max(session.present_until, sent_after + kSilence);
+  if (now >= session.present_until || session.Silent()) update_at_ = now;
+  session.present_until = std::max(session.present_until, SentAfter(now, message) + kSilence);
+  session.sent_us = message.sent_us();
   session.heard_at = now;
   if (message.epoch() > session.epoch) {
     session.epoch = message.epoch();
@@ -275,17 +433,25 @@ void Lender::OnSession(Time now, const wire::Session& message) {
         std::max(session.escrowed[s].At(now), scopes_[s].holder ? scopes_[s].holder->Share(now) : 1);
     if (before > left * (1 + kWorthSending)) holdings_at_ = std::min(holdings_at_, now + kAnswersGather);
   }
+  const bool keeps_own = kept - 1 < deposits_;
+  session.early.clear();
   for (const wire::Escrow& escrow : message.escrows()) {
-    const std::optional<size_t> s = Find(escrow.cap());
-    if (!s || session.admitted[*s] || !scopes_[*s].holder->OnEscrow(now, escrow, started_, leased_until_))
-      continue;
-    session.admitted[*s] = true;
-    if (escrow.usual_subleases()) predecessors_longest_ = std::min(predecessors_longest_, kUsualSublease);
-    update_at_ = now;
+    if (!keeps_own) OnEscrow(now, message.id(), session, escrow);
+  }
+  // Rule 16. If the heir had not been disinherited by this start, no predecessor has given the floor up.
+  for (const wire::Escrow& escrow : message.bequests()) {
+    if (!keeps_own && escrow.from_heir() && DateOf(now, message, escrow) > started_)
+      OnEscrow(now, message.id(), session, escrow);
+  }
+  for (Scope& scope : scopes_) {
+    if (scope.estate &&
+        scope.estate->OnHeard(now, SentAfter(now, message), message.id(), keeps_own ? kept : 0))
+      update_at_ = now;
   }
 }
 
 wire::Deposit Lender::Deposit(Time now, uint64_t session) {
+  Update(now);
   wire::Deposit deposit;
   const auto known = sessions_.find(session);
   if (known == sessions_.end()) return deposit;
@@ -293,12 +459,15 @@ wire::Deposit Lender::Deposit(Time now, uint64_t session) {
   deposit.set_session(session);
   deposit.set_epoch(host.told_epoch = epoch_);
   deposit.set_number(Random::Mix(identity_.process) + ++deposits_);
+  deposit.set_answers_us(host.sent_us);
   deposit.set_until_us(host.echo.Translate(host.deposit_until));
   for (size_t s = 0; s < kScopes; ++s) {
-    if (!scopes_[s].holder || !host.admitted[s] || host.last) continue;
+    if (!scopes_[s].holder || !host.admitted[s] || host.last || !scopes_[s].estate->MayDeposit(session))
+      continue;
     wire::Escrow& escrow = *deposit.add_escrows();
     *escrow.mutable_cap() = IdOf(s);
     scopes_[s].holder->Deposit(host.echo, escrow);
+    scopes_[s].estate->Deposit(now, session, deposits_, host.deposit_until, escrow);
     host.deposited[s] = escrow.terms().floor();
     host.escrowed[s].Add(now, host.deposited[s], host.deposit_until, deposits_);
     if (host.deposit_until > host.heard_at + kShortEscrowTerm)
@@ -318,6 +487,7 @@ bool Lender::OwesDeposit(Time now, uint64_t session) const {
     if (holder && holder->Connected(now) &&
         known->second.deposited[s] > holder->Share(now) * (1 + kWorthSending))
       return true;
+    if (holder && known->second.admitted[s] && scopes_[s].estate->OwesDeposit(session)) return true;
   }
   return false;
 }
@@ -333,13 +503,16 @@ void Lender::OnGrant(Time now, const wire::Grant& grant) {
   const double before = holder.Share(now);
   if (!holder.OnGrant(now, grant, leased_until_)) return;
   scopes_[*s].admits = grant.has_admits();
+  scopes_[*s].admits_nobody = grant.admits_nobody();
+  scopes_[*s].estate->OnGrant(grant);
   if (closes_by_ != kNever && grant.answers() >= closed_in_ &&
       !std::exchange(scopes_[*s].closing.known, true))
     holdings_at_ = now;
   scopes_[*s].closing.done =
       scopes_[*s].closing.emptied_in && grant.answers() >= *scopes_[*s].closing.emptied_in;
-  for (auto& [id, session] : sessions_)
-    session.admitted[*s] |= grant.has_admits() && session.listed_in <= grant.admits();
+  for (auto& [id, session] : sessions_) {
+    if (grant.has_admits() && session.listed_in <= grant.admits()) Admit(*s, id, session);
+  }
   if (grant.epoch() > epoch_) std::tie(epoch_, sought_until_) = std::pair(grant.epoch(), now + kLeaseTerm);
   // The planner is waiting to learn what it holds, or for what it has given up.
   if (!was_connected || holder.epoch() != epoch) holdings_at_ = std::min(holdings_at_, now);
@@ -379,19 +552,30 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
   holding.set_sent_us(Stamp(now));
   scopes_[scope].holder->Show(now, holding);
   holding.set_young(!scopes_[scope].holder->opened() && now < started_ + NoShorter(kEscrowTerm));
+  scopes_[scope].estate->Show(holding);
   holding.set_cap_lanes(scopes_[scope].lanes);
   holding.set_need(need_);
   holding.set_closed(closes_by_ != kNever);
+  const Scope& own = scopes_[scope];
+  holding.set_usable_floor(std::min(own.holder->Floor(now), own.holder->ShareFor(now, own.present)));
+  holding.set_lease_shrinks(true);
+  const double most = bequest_.shares[scope].most;
+  if (const double brought = std::max(most > 0 ? own.base + most : 0, own.brought.At(now)); brought > 0) {
+    holding.mutable_brought()->set_floor(brought);
+    holding.mutable_brought()->set_per_lane(std::max(own.brought_per_lane, holding.held().per_lane()));
+  }
+  Time leaving_until = now;
   double silent_floor = 0;
   double silent_lanes = 0;
   for (const auto& [id, session] : sessions_) {
     holding.mutable_held()->set_floor(std::max(holding.held().floor(), session.escrowed[scope].At(now)));
-    if (session.most == 0 && session.heard_at <= session.out_at) {
+    if (session.Silent()) {
       silent_floor = std::max(silent_floor, session.escrowed[scope].At(now));
       silent_lanes += session.lanes;
     }
     if (session.most > 0 && now < session.present_until)
       holding.set_fit_lanes(holding.fit_lanes() + session.lanes);
+    leaving_until = std::max(leaving_until, session.leaving_until);
     holding.add_sessions(id);
     holding.add_lanes(session.lanes);
     holding.add_admitted(session.admitted[scope]);
@@ -403,12 +587,13 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
   holding.set_most(
       std::max(holding.most(), std::min(silent_floor * scopes_[scope].lanes, holding.most() + silent_lanes)));
   if (holding.closed()) holding.clear_most();
+  holding.set_leaving_us((leaving_until - now).count());
   return holding;
 }
 
 std::vector<wire::Holding> Lender::Holdings(Time now) {
   std::vector<wire::Holding> holdings;
-  if (now < std::max(holdings_at_, opens_at())) return holdings;
+  if (now < NextHoldings()) return holdings;
   Update(now);
   ++holdings_;
   holdings_at_ = now + kHoldingPeriod;

@@ -4,10 +4,12 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "tariff/budget/estate.h"
 #include "tariff/budget/holder.h"
 
 namespace tariff::budget {
@@ -25,6 +27,10 @@ struct Caps {
   std::optional<Cap> fleet;
 };
 
+// By the matcher's clock, times before which a host's message was not sent, and its escrow not deposited.
+Time SentAfter(Time now, const wire::Session& message);
+Time DateOf(Time now, const wire::Session& message, const wire::Escrow& escrow);
+
 // A matcher's budget. It holds a share of each cap, and sets a part of the tighter one aside for each host.
 // Those parts, or the hosts' running subleases where they are more, never sum to more than it shows the
 // planner.
@@ -36,6 +42,21 @@ class Lender {
     std::string region;
     // Random.
     uint64_t process = 0;
+  };
+
+  // The region's, and the fleet's.
+  static constexpr size_t kScopes = 2;
+  // Rule 14: what hosts that have come from a lost matcher have brought of its floor.
+  struct Bequest {
+    struct Share {
+      // What may be lent, and what that can rise to without another guest.
+      double now = 0;
+      double most = 0;
+      double per_lane = 0;
+    };
+    std::array<Share, kScopes> shares{};
+    std::set<uint64_t> guests;
+    double lanes = 0;
   };
 
   Lender(Time now, Identity identity);
@@ -50,11 +71,18 @@ class Lender {
   // Whether a planner would hear of new hosts, and whether its last grants were more than renewals.
   bool TakesHosts(Time now) const;
   bool Admits() const;
+  // It can lend, and knows of no planner that would soon admit a host.
+  bool TakesLodgers(Time now) const {
+    return capped() && now >= opens_at() && !(TakesHosts(now) && Planned(now));
+  }
+  // A planner answers that is not waiting for its predecessor's leases to end.
+  bool Planned(Time now) const;
 
   // `need` is the lanes that its baselines take, or would if all were served.
   void SetNeed(double need) { need_ = need; }
   // Makes a holding due, to find out whether a planner still answers.
   void Probe(Time now) { holdings_at_ = std::min(holdings_at_, now); }
+  void HoldBack(Time until) { held_back_until_ = std::max(held_back_until_, until); }
   // What is due to be sent to the planner.
   std::vector<wire::Holding> Holdings(Time now);
   void OnGrant(Time now, const wire::Grant& grant);
@@ -64,12 +92,15 @@ class Lender {
   bool Closed(Time now) const;
 
   void OnSession(Time now, const wire::Session& message);
+  bool Knows(uint64_t session) const { return sessions_.contains(session); }
   // What the host is to keep in escrow.
   wire::Deposit Deposit(Time now, uint64_t session);
   // Whether its last one keeps budget from the planner, so that the next should not wait.
   bool OwesDeposit(Time now, uint64_t session) const;
   // For the message of a host that has left.
   void OnEnded(Time now, const wire::Session& message);
+  // Gives the host nothing more, and forgets it when its sublease ends.
+  void Evict(Time now, uint64_t session);
   // The pool is divided by weight, and `most` is in lanes. A resting host has no weight. A silent one has
   // neither, nor has a new one.
   void Aim(Time now, uint64_t session, double weight, double most);
@@ -77,6 +108,17 @@ class Lender {
   void AimBelow(Time now, double lanes) {
     if (std::exchange(ceiling_, lanes) != lanes) update_at_ = std::min(update_at_, now);
   }
+  // For an heir: the pool is this part of the floor for so many lanes.
+  void LendOnly(Time now, double portion, double lanes) {
+    portion_ = {portion, lanes};
+    update_at_ = std::min(update_at_, now);
+  }
+  // Adds these parts of that floor.
+  void Bequeath(Time now, double portion, double most, Bequest& bequest) const;
+  // It lends that beside its own floor, while its share is less. Each call replaces the last.
+  void Inherit(Time now, Bequest bequest);
+  // When the last sublease ends that rests on a bequest.
+  Time inherited_until() const { return inherited_until_; }
   // For `length`, up to the longest. Takes constant time unless an update is due.
   wire::Sublease Lease(Time now, uint64_t session, Duration length);
   // In lanes: all that it can lend if its hosts are present, and what is set aside for one host.
@@ -86,18 +128,18 @@ class Lender {
   double Reach(Time now, uint64_t session) const;
   // When the host's last sublease ends.
   Time LeasedUntil(uint64_t session) const;
+  Time leased_until() const { return leased_until_; }
+  // The host's part of the lanes that are present.
+  double EvenPart(uint64_t session) const;
+  double Floor(Time now, const wire::CapId& cap) const;
 
   // Call Update and Holdings then. Any other call may move it.
-  Time NextWake() const {
-    return capped() ? std::min(update_at_, std::max(holdings_at_, opens_at())) : kNever;
-  }
+  Time NextWake() const { return capped() ? std::min(update_at_, NextHoldings()) : kNever; }
+  Time NextUpdate() const { return update_at_; }
   // Moves the parts towards their aims, if that is due.
   void Update(Time now);
 
  private:
-  // The region's, and the fleet's.
-  static constexpr size_t kScopes = 2;
-
   // The steps of a close, in order.
   struct Closing {
     // The planner has stopped granting.
@@ -108,13 +150,26 @@ class Lender {
   };
   struct Scope {
     std::optional<Holder> holder;
+    // Present with the holder.
+    std::optional<Estate> estate;
     double lanes = 0;
     bool admits = false;
+    bool admits_nobody = false;
+    // Its least floor since the first guest came, and what subleases may still have of that and a bequest.
+    double base = 0;
+    Outstanding brought;
+    double brought_per_lane = 0;
+    // The lanes of the admitted hosts that are present.
+    double present = 0;
+    // The same, with those that still count towards a lease.
+    double lately = 0;
     Closing closing;
   };
   struct Session {
     uint32_t lanes = 0;
+    // Its last message, by each clock.
     Time heard_at = kLongAgo;
+    int64_t sent_us = 0;
     // Its host is stopping.
     bool last = false;
     // Rule 12. Its host was still in the session so lately that it counts until then.
@@ -132,12 +187,16 @@ class Lender {
     // By scope: the planner counts it, or counts this matcher without regard to sessions.
     std::array<bool, kScopes> admitted{};
     std::vector<wire::EndedSession> ended;
+    // Escrows of an earlier process, for caps that this one's version does not have yet.
+    std::vector<wire::Escrow> early;
     // By scope: the floors of the deposits that the host may still keep, and of the last.
     std::array<Outstanding, kScopes> escrowed;
     std::array<double, kScopes> deposited{};
     // The last epoch that the host was told of, and that it has named.
     uint64_t told_epoch = 0;
     uint64_t epoch = 0;
+    // Until then its last matcher may lend on its presence.
+    Time leaving_until = kLongAgo;
 
     double weight = 0;
     double most = 0;
@@ -151,16 +210,31 @@ class Lender {
     // The end of its last sublease, by each clock. Neither falls.
     Time until = kLongAgo;
     int64_t until_us = Stamp(kLongAgo);
+
+    bool Silent() const { return most == 0 && heard_at <= out_at; }
   };
 
   // Until then, a predecessor's subleases may run.
   Time opens_at() const { return started_ + NoShorter(predecessors_longest_); }
+  Time NextHoldings() const { return std::max({holdings_at_, opens_at(), held_back_until_}); }
+  // The planner waits for the longest sublease of any deadline. A lease uses the rest of that time, which
+  // takes it through a takeover.
+  Time CountsUntil(const Session& session) const {
+    return session.present_until + kLongestSublease - longest_;
+  }
   // The scope that it names, if that is current.
   std::optional<size_t> Find(const wire::CapId& cap) const;
   wire::CapId IdOf(size_t scope) const;
-  double Reach(Time now, const Session& session) const;
+  void Admit(size_t scope, uint64_t id, Session& session);
+  void OnEscrow(Time now, uint64_t id, Session& session, const wire::Escrow& escrow);
+  void UpdateEstates(Time now);
+  // The share that it may lend to the hosts that are present, by its grants and with a bequest.
+  double Granted(Time now, size_t scope) const;
+  double Inherited(Time now, size_t scope) const;
+  double Reach(Time now, uint64_t id, const Session& session) const;
   // When it is to be forgotten, unless it is heard again.
-  Time EndOf(Time now, const Session& session) const;
+  Time EndOf(Time now, uint64_t id, const Session& session) const;
+  void Forget(uint64_t id);
   void Raise(Time now, Session& session, double part);
   wire::Holding Show(Time now, size_t scope) const;
 
@@ -174,6 +248,10 @@ class Lender {
   std::array<Scope, kScopes> scopes_;
   std::map<uint64_t, Session> sessions_;
   double ceiling_ = std::numeric_limits<double>::infinity();
+  std::optional<std::pair<double, double>> portion_;
+  Bequest bequest_;
+  bool inherits_ = false;
+  Time inherited_until_ = kLongAgo;
   double need_ = 0;
   // The part of each sublease that only baselines may spend.
   double baselines_only_ = 0;
@@ -192,6 +270,7 @@ class Lender {
   // The parts fit the pool until then.
   Time update_at_ = kNever;
   Time holdings_at_ = kLongAgo;
+  Time held_back_until_ = kLongAgo;
 };
 
 }  // namespace tariff::budget

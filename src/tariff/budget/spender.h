@@ -1,9 +1,12 @@
 #pragma once
 
+#include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
+#include "tariff/budget/place.h"
+#include "tariff/budget/session_memory.h"
 #include "tariff/budget/terms.h"
 #include "tariff/economy/random.h"
 #include "tariff/wire/budget.pb.h"
@@ -25,42 +28,69 @@ class Spender {
   };
 
   // `seed` must differ between processes.
-  Spender(uint32_t lanes, uint64_t seed) : host_lanes_(lanes), host_(HostOf(Random::Mix(seed)) | 1) {}
+  Spender(uint32_t lanes, uint64_t seed);
+  // Rule 17. Takes up the session that an earlier process left there, if any, and keeps its own there.
+  void Resume(Time now, std::shared_ptr<SessionMemory> memory);
 
-  // Takes no more subleases from its present matcher, unless that has the same name. The new session begins
-  // when the last of them ends. An empty name only ends the session.
-  void MoveTo(const std::string& matcher) {
-    if (!last_) wanted_ = matcher;
-  }
+  // Takes no more subleases from its present matcher, unless it is to stay there. The new session begins
+  // when the last of them ends. An empty name only ends the session. A host that `lodges` with an heir keeps
+  // its session, and can go back to it (rule 14).
+  void MoveTo(const Place& place);
+  void MoveTo(const std::string& matcher) { MoveTo(Place{matcher}); }
   // Rule 13. The host is stopping, so it gives up its escrow and stays with its present matcher.
-  void Finish() { last_ = true; }
+  void Finish();
   const std::string& matcher() const { return wanted_; }
-  // The message for matcher(). There is none before until(), if the host has moved. The matcher that it left
-  // should get the first one too.
-  std::optional<wire::Session> Show(Time now);
+  // Whom its session is with, and the heir with which it lodges, if any.
+  const std::string& home() const { return state_.session().matcher(); }
+  const std::string& heir() const { return state_.lodging().matcher(); }
+  // The flags are those of that matcher's beat.
+  Shelter ShelterAt(Time now, const std::string& matcher, bool takes_hosts, bool takes_lodgers) const;
 
-  void OnDeposit(const wire::Deposit& deposit);
+  // Call it after MoveTo. If the host needs the leave of heir(), this is the message that asks for it.
+  std::optional<wire::Session> CheckOut(Time now);
+  // The message for matcher(). There is none before moves_at(), if the host has moved. The matcher that it
+  // left should get the first one too.
+  std::optional<wire::Session> Show(Time now);
+  Time moves_at() const;
+
+  void OnDeposit(Time now, const wire::Deposit& deposit);
   std::optional<Step> OnSublease(Time now, const wire::Sublease& lease);
   Time until() const { return until_; }
-  // It has ended a session and had no sublease since. Nothing has accrued after `until` then.
-  bool between_matchers() const { return !ended_.empty() && !rise_; }
+  // It has left a matcher and had no sublease since. Nothing has accrued after `until` then.
+  bool between_matchers() const { return left_at_ != kLongAgo && !rise_; }
 
  private:
-  uint32_t host_lanes_;
-  uint64_t host_;
+  const wire::SavedSession::Stay& stay() const {
+    return state_.has_lodging() ? state_.lodging() : state_.session();
+  }
+  bool NamesHeir(Time now, const std::string& matcher) const;
+  bool CanLodge(Time now, const std::string& matcher) const;
+  bool Moving() const;
+  bool KeepsSession() const { return wants_lodging_ || wanted_ == home(); }
+  void Move(Time now);
+  wire::Session Describe(Time now);
+  void Save() const;
+
+  // Whatever a message says of this has been saved first.
+  wire::SavedSession state_;
+  std::shared_ptr<SessionMemory> memory_;
   std::string wanted_;
-  // The session, and whom it is with. 0 is none. An id is never used again.
-  uint64_t session_ = 0;
-  std::string matcher_;
-  std::vector<wire::EndedSession> ended_;
-  wire::Deposit deposit_;
+  bool wants_lodging_ = false;
+  bool orphaned_ = false;
+  // The last deposit of the matcher that it has lost, or of the heir from which it has come back.
+  wire::Deposit brought_;
   uint64_t epoch_ = 0;
   bool last_ = false;
+  // Its last message, and the last to its previous matcher.
+  Time shown_at_ = kLongAgo;
+  Time left_at_ = kLongAgo;
+  Time free_at_ = kLongAgo;
 
   double lanes_ = 0;
   Time until_ = kLongAgo;
-  // Of the session's last sublease.
+  // Of the last sublease from its present matcher, and when the first came.
   std::optional<uint64_t> rise_;
+  Time served_at_;
 };
 
 }  // namespace tariff::budget

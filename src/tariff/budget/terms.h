@@ -27,6 +27,8 @@ inline constexpr Duration kFloorTerm = std::chrono::minutes(15);
 inline constexpr Duration kEscrowTerm = std::chrono::seconds(5);
 // The same while a planner answers it. A matcher that is away for longer finds that planner, or the next.
 inline constexpr Duration kShortEscrowTerm = kElection;
+// A floor that has waited this long for the store is granted from what is stored for other matchers.
+inline constexpr Duration kUnstored = std::chrono::seconds(3);
 // Without a cap, matchers that all restart within this time need no read.
 inline constexpr Duration kAssuranceTerm = std::chrono::seconds(10);
 

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <string>
-
+#include "tariff/membership/attachment.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -14,8 +13,10 @@ class Allowance {
 
   // A version that is current. Returns whether the policy has a place for the host.
   virtual bool Adopt(Time now, const Snapshot& snapshot) = 0;
-  // The host is to be fed by the matcher of that name, or by none.
-  virtual void MoveTo(Time now, const std::string& matcher) = 0;
+  // Where the host is fed. At its start, that is where its last process was.
+  virtual membership::Place place() const = 0;
+  virtual void MoveTo(Time now, const membership::Place& place) = 0;
+  virtual membership::Shelter ShelterAt(Time now, const Peer& matcher) const = 0;
   // The host is stopping in order.
   virtual void Finish(Time now) = 0;
   // False if the host could spend nothing under that matcher's version.

@@ -89,12 +89,12 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
 
   void Start(Time now) override {
     const uint64_t process = ProcessSeed(network().notary(), config_.seed);
-    allowance_ = MakeSublease(now, *this, scheduler_, ledger_, process);
+    allowance_ = MakeSublease(now, *this, scheduler_, ledger_, process, config_.memory);
     const std::string& name = config_.any_number && !config_.family.empty() ? config_.family : self().name();
     catching_up_ =
         std::make_unique<CatchingUp>(now, *this, network().notary(), config_.matchers, name, process);
     if (!config_.coordinators.empty()) catching_up_->AwaitCoordinators(now);
-    matchers_.Start(now);
+    matchers_.Start(now, allowance_->place());
   }
 
   void OnCallDone(Time now, int lane, const CallResult& result) override {
@@ -203,15 +203,17 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   RecentKeys recent_keys_;
   std::unique_ptr<Allowance> allowance_;
   std::unique_ptr<CatchingUp> catching_up_;
-  MatcherLinks matchers_{*this,
-                         ContactsOf(config_),
-                         {[this](const Peer& matcher) { return allowance_->CanBeFedBy(matcher); },
-                          [this](Time now, const std::string& matcher) { allowance_->MoveTo(now, matcher); },
-                          [this](Time now) { return !current_ || catching_up_->Bound(now); },
-                          [this] { return shelf_.only_finishes(); },
-                          [this](Time now, const Peer& matcher) {
-                            if (!recent_keys_.empty()) Send(matcher, recent_keys_.Describe(now));
-                          }}};
+  MatcherLinks matchers_{
+      *this,
+      ContactsOf(config_),
+      {[this](const Peer& matcher) { return allowance_->CanBeFedBy(matcher); },
+       [this](Time now, const Peer& matcher) { return allowance_->ShelterAt(now, matcher); },
+       [this](Time now, const membership::Place& place) { allowance_->MoveTo(now, place); },
+       [this](Time now) { return !current_ || catching_up_->Bound(now); },
+       [this] { return shelf_.only_finishes(); },
+       [this](Time now, const Peer& matcher) {
+         if (!recent_keys_.empty()) Send(matcher, recent_keys_.Describe(now));
+       }}};
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
   Version first_version_{};

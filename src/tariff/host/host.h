@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "tariff/budget/session_memory.h"
 #include "tariff/host/lanes.h"
 #include "tariff/host/ledger.h"
 #include "tariff/host/ranker.h"
@@ -31,6 +32,8 @@ struct HostConfig {
   std::string family{};
   // As in `Hello`.
   uint64_t origin = 0;
+  // Without it, a host that restarts under a cap needs a planner.
+  std::shared_ptr<budget::SessionMemory> memory{};
 };
 
 // Runs baselines first, buys optional steps by worth per cost, and meters its allowance.

@@ -230,6 +230,11 @@ bool MatcherLinks::Shuns(Time now, const Peer& other) const {
 void MatcherLinks::Attach(Time now) {
   // Without a version, it does not know where it belongs.
   if (groups_.empty()) return;
+  if (matcher().empty() && !resumed_.matcher.empty()) {
+    attachment_.Resume(resumed_);
+    attached_ = Find(matcher());
+    mesh_.SendBeats(now);
+  }
   const bool fed = Answers(now, attached_);
   std::vector<Candidate> candidates;
   for (const membership::Member& member : order_) {
@@ -238,10 +243,12 @@ void MatcherLinks::Attach(Time now) {
     if (matcher().empty() && now < wanted->second.awaited_until) break;
     const Peer* peer = Find(member.name);
     if (!Answers(now, peer) || (peer->beat.leaving() && !capped_)) continue;
-    const bool shunned = fed && attached_->beat.takes_hosts() && Shuns(now, *peer);
+    const bool shunned =
+        fed && !attachment_.place().lodges && attached_->beat.takes_hosts() && Shuns(now, *peer);
     const bool fresh = !capped_ || peer->beat.echo_us() >= Stamp(orphaned_at_);
-    candidates.push_back(
-        {member.name, true, fresh && peer->beat.takes_hosts() && !shunned && hooks_.can_feed(*peer)});
+    candidates.push_back({member.name, true,
+                          fresh && peer->beat.takes_hosts() && !shunned && hooks_.can_feed(*peer),
+                          hooks_.shelter(now, *peer)});
   }
   if (in_touch_since_ == kNever && !candidates.empty()) mesh_.Redial(now);
   // A host that was away itself would give up its admission, or its company, for whichever matcher answered
@@ -260,7 +267,7 @@ void MatcherLinks::Attach(Time now) {
   if (!moved) return;
   if (attached_ != nullptr && !fed) std::tie(stalled_, stalled_at_) = std::pair(attached_->hello.name(), now);
   attached_ = Find(matcher());
-  hooks_.on_move(now, matcher());
+  hooks_.on_move(now, attachment_.place());
   // Matchers fail together, so the new one must show at once that it runs.
   asked_at_ = now;
   asked_others_ = false;

@@ -19,7 +19,8 @@ class MatcherLinks {
   struct Hooks {
     // Whether the host could spend anything under that matcher.
     std::function<bool(const Peer&)> can_feed;
-    std::function<void(Time, const std::string& matcher)> on_move;
+    std::function<membership::Shelter(Time, const Peer&)> shelter;
+    std::function<void(Time, const membership::Place&)> on_move;
     // Whether it needs its contacts' word, though a matcher answers.
     std::function<bool(Time)> needs_contacts;
     // Whether it has no baseline, and so is of use only at a matcher that has other hosts.
@@ -32,7 +33,11 @@ class MatcherLinks {
   MatcherLinks(MeshRole& mesh, std::vector<std::string> contacts, Hooks hooks)
       : mesh_(mesh), contacts_(std::move(contacts)), hooks_(std::move(hooks)), directory_(mesh) {}
 
-  void Start(Time now) { mesh_.KeepLinks(now, contacts_); }
+  // `resumed` is where the host's last process was, if it has that one's session.
+  void Start(Time now, const membership::Place& resumed) {
+    resumed_ = resumed;
+    mesh_.KeepLinks(now, contacts_);
+  }
   void OnVersion(Time now);
   void OnPeerDown(Time now, const Peer& peer);
   // Sees every message.
@@ -86,6 +91,7 @@ class MatcherLinks {
   bool capped_ = false;
   std::map<std::string, Wanted> wanted_;
   membership::Attachment attachment_{0};
+  membership::Place resumed_;
   membership::Vigil vigil_;
   // The link to matcher(), or null.
   Peer* attached_ = nullptr;

@@ -21,23 +21,37 @@ int64_t EchoOf(Time now, const Peer& matcher) { return matcher.clock.Echo(now).v
 
 class Sublease final : public Allowance {
  public:
-  Sublease(Time started, MeshRole& host, Scheduler& scheduler, Ledger* ledger, uint64_t seed)
+  Sublease(Time started, MeshRole& host, Scheduler& scheduler, Ledger* ledger, uint64_t seed,
+           std::shared_ptr<budget::SessionMemory> memory)
       : host_(host),
         scheduler_(scheduler),
         ledger_(ledger),
         started_(started),
-        spender_(lanes().count(), seed) {}
+        spender_(lanes().count(), seed) {
+    spender_.Resume(started, std::move(memory));
+  }
 
   bool Adopt(Time now, const Snapshot& snapshot) override;
-  void MoveTo(Time now, const std::string& matcher) override;
+  membership::Place place() const override { return {spender_.matcher(), !spender_.heir().empty()}; }
+  void MoveTo(Time now, const membership::Place& place) override;
+  membership::Shelter ShelterAt(Time now, const Peer& matcher) const override {
+    return spender_.ShelterAt(now, matcher.hello.name(), matcher.beat.takes_hosts(),
+                              matcher.beat.takes_lodgers());
+  }
   void Finish(Time now) override {
+    // Without a planner nobody else could be given its place, so it leaves that to its next process.
+    if (std::ranges::any_of(host_.peers(), [&](const Peer* peer) {
+          return peer->hello.name() == spender_.matcher() && peer->beat.takes_lodgers();
+        }))
+      return;
     spender_.Finish();
     if (capped()) Show(now, {});
   }
   bool CanBeFedBy(const Peer& matcher) const override { return matcher.offered >= capped_since_; }
   bool OnMessage(Time now, Peer& matcher, const wire::Message& message) override {
     if (message.beat().has_deposit()) {
-      spender_.OnDeposit(message.beat().deposit());
+      spender_.OnDeposit(now, message.beat().deposit());
+      if (show_at_ != kNever) show_at_ = std::max(now, spender_.moves_at());
       if (message.beat().urgent()) Show(now, {});
     }
     if (message.has_beat() && matcher.hello.name() == spender_.matcher()) Heed(now, message.beat().ceiling());
@@ -68,6 +82,7 @@ class Sublease final : public Allowance {
   // Sets the meters by all that it now knows.
   void Reset(Time now);
   void Show(Time now, Duration wish);
+  void Send(Time now, const std::string& matcher, const wire::Session& session);
   // Says that it can run nothing, until its next sublease.
   void GiveUp(Time now);
   // Returns whether the meters have taken it.
@@ -158,12 +173,22 @@ void Sublease::Reset(Time now) {
   if (lanes().allowance() < before) scheduler_.HandBackLateBaselines(now);
 }
 
-void Sublease::MoveTo(Time now, const std::string& matcher) {
-  if (matcher == spender_.matcher()) return;
+void Sublease::MoveTo(Time now, const membership::Place& place) {
   if (show_at_ == kNever) left_ = spender_.matcher();
-  spender_.MoveTo(matcher);
-  show_at_ = std::max(now, spender_.until());
-  give_up_at_ = std::min(give_up_at_, show_at_ + kUnanswered);
+  spender_.MoveTo(place);
+  if (std::optional<wire::Session> request = spender_.CheckOut(now)) Send(now, spender_.heir(), *request);
+  show_at_ = std::max(now, spender_.moves_at());
+  give_up_at_ = std::min(give_up_at_, std::max(now, spender_.until()) + kUnanswered);
+}
+
+void Sublease::Send(Time now, const std::string& matcher, const wire::Session& session) {
+  for (const Peer* peer : host_.peers()) {
+    if (peer->hello.name() != matcher) continue;
+    wire::Message message;
+    *message.mutable_session() = session;
+    message.mutable_session()->set_echo_us(EchoOf(now, *peer));
+    host_.SendCopy(*peer, message);
+  }
 }
 
 void Sublease::FillBeat(Time now, const Peer& matcher, wire::Beat& beat) {
@@ -180,20 +205,13 @@ void Sublease::FillBeat(Time now, const Peer& matcher, wire::Beat& beat) {
 }
 
 void Sublease::Show(Time now, Duration wish) {
-  if (show_at_ != kNever) show_at_ = now < spender_.until() ? spender_.until() : kNever;
+  if (show_at_ != kNever) show_at_ = now < spender_.moves_at() ? spender_.moves_at() : kNever;
   std::optional<wire::Session> session = spender_.Show(now);
   if (!session) return;
-  wire::Message message;
-  *message.mutable_session() = *std::move(session);
-  message.mutable_session()->set_wish_us(wish.count());
-  for (const Peer* peer : host_.peers()) {
-    message.mutable_session()->set_echo_us(EchoOf(now, *peer));
-    if (peer->hello.name() == spender_.matcher()) host_.SendCopy(*peer, message);
-  }
-  message.mutable_session()->clear_id();
-  for (const Peer* peer : host_.peers()) {
-    if (peer->hello.name() == left_) host_.SendCopy(*peer, message);
-  }
+  session->set_wish_us(wish.count());
+  Send(now, spender_.matcher(), *session);
+  session->clear_id();
+  if (left_ != spender_.matcher()) Send(now, left_, *session);
   left_.clear();
 }
 
@@ -259,8 +277,8 @@ void Sublease::Record(Time now) {
 }  // namespace
 
 std::unique_ptr<Allowance> MakeSublease(Time started, MeshRole& host, Scheduler& scheduler, Ledger* ledger,
-                                        uint64_t seed) {
-  return std::make_unique<Sublease>(started, host, scheduler, ledger, seed);
+                                        uint64_t seed, std::shared_ptr<budget::SessionMemory> memory) {
+  return std::make_unique<Sublease>(started, host, scheduler, ledger, seed, std::move(memory));
 }
 
 }  // namespace tariff

@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
-#include "tariff/budget/lender.h"
+#include "tariff/budget/lenders.h"
 #include "tariff/matcher/assurances.h"
 #include "tariff/matcher/crews.h"
 #include "tariff/matcher/pool_needs.h"
@@ -30,6 +30,8 @@ constexpr Duration kProbation = std::chrono::seconds(5);
 constexpr double kMostIdle = 0.15;
 constexpr double kLeastIdle = 0.05;
 constexpr Duration kJustGranted = FromMillis(100);
+// Longer than a trip to the planner in any region. A host that has lost its matcher waits no more for one.
+constexpr Duration kUngranted = FromMillis(250);
 constexpr int kStepsDown = 4;
 // A drain, like any change, is in force within a second.
 constexpr Duration kLongestLeaving = FromMillis(850);
@@ -79,13 +81,18 @@ class LeasedBudget final : public HostsBudget {
   void FillWork(Time now, const Peer& host, wire::Work& work) override;
   Time NextUpdate() const override {
     if (!lender_.capped()) return kNever;
-    return roster_.revision() != revision_ ? ran_at_ : std::min(aim_at_, lender_.NextWake());
+    return roster_.revision() != revision_
+               ? ran_at_
+               : std::min({aim_at_, ungranted_at_ > ran_at_ ? ungranted_at_ : kNever, lender_.NextWake()});
   }
   void Update(Time now) override;
   void OnTick(Time now) override;
   void Survey(Time now) override;
-  void Close(Time now) override { lender_.Close(now); }
-  bool Closed() const override { return lender_.Closed(ran_at_); }
+  void Close(Time now) override {
+    closed_ = true;
+    lender_.own().Close(now);
+  }
+  bool Closed() const override { return lender_.own().Closed(ran_at_); }
 
  private:
   // A link that has shown a session.
@@ -118,7 +125,10 @@ class LeasedBudget final : public HostsBudget {
   // Visits each host of the roster that has a session.
   template <class Visit>
   void ForEachLessee(Visit visit);
-  void OnSession(Time now, const Peer& host, const wire::Session& session);
+  void OnSession(Time now, Peer& host, const wire::Session& session);
+  bool TakesLodgers(Time now) const;
+  // Has the hosts that lodge here, or might, learn together where they should be.
+  void Invite(Time now);
   void OnStatedLanes(Time now, const Peer& host);
   // Has that matcher's hosts find out whether it still runs, also those that rest.
   void Alert(Time now, const std::string& matcher);
@@ -135,12 +145,13 @@ class LeasedBudget final : public HostsBudget {
   MatcherRole& matcher_;
   Roster& roster_;
   PoolNeeds& needs_;
-  budget::Lender lender_;
+  budget::Lenders lender_;
   Assurances assurances_;
   absl::flat_hash_map<LinkId, Lessee> lessees_;
   // From then on its peers can show whether it has missed a version. kNever once it has caught up.
   Time relinked_at_;
   bool was_trusted_ = false;
+  bool closed_ = false;
   // When it last asked for a read, and the last that has ended.
   Time asked_at_;
   std::optional<Read> read_;
@@ -149,6 +160,13 @@ class LeasedBudget final : public HostsBudget {
   std::set<LinkId> askers_;
   std::map<LinkId, Time> invited_until_;
   Time granted_at_ = kLongAgo;
+  // When they stop waiting for it.
+  Time ungranted_at_ = kNever;
+  // What Invite last found.
+  bool took_lodgers_ = false;
+  bool admitted_ = false;
+  // The answer to a lodger that checks out, while its beat is filled in.
+  std::optional<wire::Deposit> release_;
   // The start of the latest cap.
   Version capped_since_{};
   // The aims are of this revision of the roster, and stand until then.
@@ -188,7 +206,7 @@ void LeasedBudget::ForEachLessee(Visit visit) {
 void LeasedBudget::OnRead(Time now, bool partial) {
   if (!partial) {
     read_ = {matcher_.version(), asked_at_};
-    lender_.OnRead(now, LongestLease(snapshot().longest_deadline()));
+    lender_.own().OnRead(now, LongestLease(snapshot().longest_deadline()));
   }
   relinked_at_ = kNever;
   matcher_.Announce(now);
@@ -253,6 +271,7 @@ std::vector<LinkId> LeasedBudget::OnVersion(Time now) {
   roster_.SetCapped(now, lender_.capped());
   if (!lender_.capped()) {
     askers_.clear();
+    ungranted_at_ = kNever;
     for (auto& [link, lessee] : lessees_) lessee = {.session = lessee.session};
   }
   for (const Peer* peer : matcher_.peers()) {
@@ -277,6 +296,7 @@ bool LeasedBudget::OnMessage(Time now, Peer& peer, wire::Message& message) {
     if (!message.has_grant()) return false;
     lender_.OnGrant(now, message.grant());
     aim_at_ = granted_at_ = now;
+    ungranted_at_ = kNever;
     for (const LinkId link : std::exchange(askers_, {})) {
       invited_until_[link] = now + budget::kSilence;
       if (Peer* host = matcher_.FindPeer(link)) matcher_.SendBeat(now, *host);
@@ -290,7 +310,13 @@ bool LeasedBudget::OnMessage(Time now, Peer& peer, wire::Message& message) {
   return message.has_session();
 }
 
-void LeasedBudget::OnSession(Time now, const Peer& host, const wire::Session& session) {
+void LeasedBudget::OnSession(Time now, Peer& host, const wire::Session& session) {
+  if (session.checks_out()) {
+    lessees_.erase(host.link);
+    release_ = lender_.OnSession(now, session);
+    matcher_.SendBeat(now, host);
+    return release_.reset();
+  }
   if (session.id() == 0) {
     lessees_.erase(host.link);
     return lender_.OnEnded(now, session);
@@ -301,8 +327,9 @@ void LeasedBudget::OnSession(Time now, const Peer& host, const wire::Session& se
     // One that comes with its work from another matcher stays in the crew.
     lessee = {
         .session = session.id(), .member = host.beat.sublease().lanes() > 0, .settles_at = now + kShortLease};
-    if (lessee.member && now >= joined_at_ + kBeatPeriod && !session.ended().empty())
-      Alert(now, session.ended().rbegin()->matcher());
+    if (lessee.member && now >= joined_at_ + kBeatPeriod &&
+        !(session.owner().empty() && session.ended().empty()))
+      Alert(now, session.owner().empty() ? session.ended().rbegin()->matcher() : session.owner());
     // Its share is on its way too, so it takes none from the others yet.
     if (lessee.member) std::tie(joined_at_, moving_until_) = std::pair(now, now + kShortLease);
     aim_at_ = now;
@@ -324,25 +351,47 @@ void LeasedBudget::OnStatedLanes(Time now, const Peer& host) {
   Rate(now, host);
 }
 
+bool LeasedBudget::TakesLodgers(Time now) const {
+  return trusted() && !closed_ && (lender_.own().TakesLodgers(now) || now >= ungranted_at_);
+}
+
+void LeasedBudget::Invite(Time now) {
+  const bool opens = !std::exchange(took_lodgers_, TakesLodgers(now)) && took_lodgers_;
+  const bool admits = !std::exchange(admitted_, !took_lodgers_ && lender_.own().Admits()) && admitted_;
+  if (!opens && !admits) return;
+  for (Peer* peer : matcher_.peers()) {
+    const auto lessee = lessees_.find(peer->link);
+    if (peer->Is(wire::Hello::HOST) &&
+        (lessee == lessees_.end() ? opens : lender_.Portion(lessee->second.session).has_value()))
+      matcher_.SendBeat(now, *peer);
+  }
+}
+
 void LeasedBudget::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   if (!peer.Is(wire::Hello::HOST)) return;
   // A host that asks is about to give its admission up, so it must not go by a planner that has since died.
   const bool asks = lender_.capped() && peer.beat.urgent() && peer.beat.matcher() != matcher_.self().name();
   if (asks && now > granted_at_ + kJustGranted) {
-    if (askers_.empty()) lender_.Probe(now);
+    if (askers_.empty()) lender_.own().Probe(now);
     askers_.insert(peer.link);
+    ungranted_at_ = std::min(ungranted_at_, now + kUngranted);
   }
   if (asks) invited_until_[peer.link] = now + budget::kSilence;
   // While the planner admits nobody, only a host that has lost its own matcher gains by coming.
   const auto invited = invited_until_.find(peer.link);
-  const bool welcome = lender_.Admits() || peer.beat.sublease().lanes() == 0 ||
-                       (invited != invited_until_.end() && now < invited->second);
-  beat.set_takes_hosts(trusted() && lender_.TakesHosts(now) && welcome && !askers_.contains(peer.link));
+  const auto lessee = lender_.capped() ? lessees_.find(peer.link) : lessees_.end();
+  const auto portion = lessee != lessees_.end() ? lender_.Portion(lessee->second.session) : std::nullopt;
+  const bool gains = portion ? *portion < 1
+                             : peer.beat.sublease().lanes() == 0 ||
+                                   (invited != invited_until_.end() && now < invited->second);
+  const bool welcome = lender_.own().Admits() || gains;
+  beat.set_takes_lodgers(TakesLodgers(now));
+  beat.set_takes_hosts(trusted() && lender_.own().TakesHosts(now) && welcome && !askers_.contains(peer.link));
   if (trusted() && !lender_.capped()) {
     const double lanes = peer.beat.matcher() == matcher_.self().name() ? peer.hello.lanes() : 0;
     assurances_.Give(now, peer, lanes * snapshot().policy().host_budget(), beat);
   }
-  const auto lessee = lender_.capped() ? lessees_.find(peer.link) : lessees_.end();
+  if (release_) *beat.mutable_deposit() = *release_;
   if (lessee != lessees_.end()) *beat.mutable_deposit() = lender_.Deposit(now, lessee->second.session);
 }
 
@@ -358,7 +407,7 @@ void LeasedBudget::FillWork(Time now, const Peer& host, wire::Work& work) {
 }
 
 void LeasedBudget::Alert(Time now, const std::string& matcher) {
-  lender_.Probe(now);
+  lender_.own().Probe(now);
   for (Peer* peer : matcher_.peers()) {
     if (peer->Is(wire::Hello::HOST) && peer->beat.matcher() == matcher)
       matcher_.SendBeat(now, *peer, /*urgent=*/true);
@@ -454,7 +503,7 @@ void LeasedBudget::Aim(Time now) {
   for (int step = 0; step < kStepsDown; ++step)
     lanes += lender_.Pool(now + step * kWindow / kStepsDown) / kStepsDown;
   lanes = std::min(lanes, lender_.Pool(now));
-  lender_.AimBelow(now, lanes);
+  lender_.own().AimBelow(now, lanes);
   const std::vector<double> wanted =
       FormCrews(lanes, hosts, Pools(now, lanes), needs_.Of(roster_.pools().products()));
   std::vector<double> step = wanted;
@@ -492,14 +541,19 @@ void LeasedBudget::Rate(Time now, const Peer& host) {
   const auto lessee = lessees_.find(host.link);
   if (lessee != lessees_.end() && lessee->second.told)
     return roster_.SetShare(now, *place, lender_.Part(lessee->second.session));
-  const bool has_lessor =
-      host.beat.matcher() == matcher_.self().name() ? lender_.TakesHosts(now) : host.offered >= capped_since_;
+  // A lodger states what it had until it has waited too long for its first sublease here.
+  const bool lodger =
+      lessee == lessees_.end() ? took_lodgers_ : lender_.Portion(lessee->second.session).has_value();
+  const bool has_lessor = host.beat.matcher() == matcher_.self().name()
+                              ? lender_.own().TakesHosts(now) || lodger
+                              : host.offered >= capped_since_;
   roster_.SetShare(now, *place,
                    has_lessor ? budget::Within(host.beat.sublease().lanes(), roster_.MostAt(*place)) : 0);
 }
 
 void LeasedBudget::Update(Time now) {
   ran_at_ = now;
+  if (lender_.capped()) Invite(now);
   if (now < NextUpdate()) return;
   revision_ = roster_.revision();
   Aim(now);
@@ -512,7 +566,7 @@ void LeasedBudget::Update(Time now) {
                     : HasFirstPart(now, host, lessee))
       Tell(now, host, lessee, kShortLease);
     Rate(now, host);
-    if (lender_.OwesDeposit(now, lessee.session)) matcher_.SendBeat(now, host, /*urgent=*/true);
+    if (lender_.own().OwesDeposit(now, lessee.session)) matcher_.SendBeat(now, host, /*urgent=*/true);
   });
   for (wire::Holding& holding : lender_.Holdings(now)) {
     holding.set_unaware(assurances_.Unrevoked(now));

@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 
+#include "tariff/budget/place.h"
 #include "tariff/economy/random.h"
 #include "tariff/economy/units.h"
 
@@ -15,6 +16,9 @@ inline constexpr Duration kMoveHold = std::chrono::seconds(1);
 // A host idles for a moment when it moves, so such moves are also spread over this long.
 inline constexpr Duration kMoveSpread = std::chrono::seconds(2);
 
+using budget::Place;
+using budget::Shelter;
+
 // Which matcher feeds a host. It is the best that can, but a host never gives one up for another that cannot.
 class Attachment {
  public:
@@ -24,6 +28,7 @@ class Attachment {
     bool answers = false;
     // It can give a new host work. Under a divided budget, that takes a planner.
     bool takes_hosts = false;
+    Shelter shelter = Shelter::kNone;
   };
 
   // `key` is the host's in the Placement, so that a shard moves together.
@@ -36,12 +41,14 @@ class Attachment {
   // has moved.
   bool Update(Time now, std::span<const Candidate> candidates);
   // Empty until one has answered.
-  const std::string& matcher() const { return matcher_; }
+  const std::string& matcher() const { return place_.matcher; }
+  const Place& place() const { return place_; }
+  void Resume(const Place& place) { place_ = place; }
   Time NextWake() const { return move_at_; }
 
  private:
   Duration wait_;
-  std::string matcher_;
+  Place place_;
   Time move_at_ = kNever;
 };
 

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <optional>
 
+#include "tariff/budget/stand_in.h"
 #include "tariff/policy/budgets.h"
 #include "tariff/policy/named.h"
 
@@ -57,7 +58,7 @@ void CarryCensus(const wire::State& before, wire::State& after) {
   }
 }
 
-std::string StandInName(const std::string& region) { return region + "/unknown"; }
+std::string StandInName(const std::string& region) { return region + std::string(budget::kStandIn); }
 
 std::vector<std::string> CountedNames(const wire::Census& row) {
   std::vector<std::string> names;

@@ -7,6 +7,7 @@
 #include "tariff/net/signal_watch.h"
 #include "tariff/node/host/guarded_host.h"
 #include "tariff/node/host/restart_turn.h"
+#include "tariff/node/host/session_file.h"
 #include "tariff/node/host/watchdog.h"
 #include "tariff/node/machine.h"
 
@@ -67,6 +68,7 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
   process.longest_hang_ = options.longest_hang;
   process.restart_ = options.restart;
   process.config_.seed = process.node_->seed();
+  process.config_.memory = OpenSessionFile(SessionFolder(), process.config_);
   if (!options.ledger.empty()) {
     auto ledger = LedgerWriter::Open(options.ledger, uint64_t{options.ledger_mb} << 20);
     if (!ledger.ok()) return ledger.status();

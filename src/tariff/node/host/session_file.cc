@@ -1,0 +1,139 @@
+#include "tariff/node/host/session_file.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdlib>
+#include <functional>
+#include <string>
+#include <system_error>
+#include <utility>
+#include <vector>
+
+#include "absl/strings/escaping.h"
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
+#include "tariff/budget/terms.h"
+#include "tariff/disk/descriptor.h"
+#include "tariff/disk/files.h"
+#include "tariff/policy/digest.h"
+
+namespace tariff {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A kill cannot interrupt the write of one page. It holds two bytes of length, and then the session.
+constexpr size_t kPage = 4096;
+
+// Addresses mean one fleet only within a network namespace, and times one clock only within a boot.
+std::string PrefixOf(const HostConfig& host) {
+  std::error_code ignored;
+  const std::string name = !host.any_number      ? absl::StrCat(host.number)
+                           : host.family.empty() ? host.name
+                                                 : host.family;
+  const std::string digest =
+      Digest({ReadFile("/proc/sys/kernel/random/boot_id").value_or(""),
+              fs::read_symlink("/proc/self/ns/net", ignored).string(), host.region, host.hardware,
+              host.product, name, absl::StrJoin(host.matchers, ","), absl::StrJoin(host.coordinators, ",")});
+  return absl::StrCat("session-", absl::BytesToHexString(digest.substr(0, 12)), "-");
+}
+
+bool IsPrivate(const fs::path& folder) {
+  struct stat facts {};
+  if (lstat(folder.c_str(), &facts) != 0) return false;
+  errno = EPERM;
+  return S_ISDIR(facts.st_mode) && facts.st_uid == geteuid() && (facts.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+}
+
+// Whoever had the lock before may have removed the file.
+bool Lock(const Descriptor& file) {
+  struct stat facts {};
+  return file && flock(file.get(), LOCK_EX | LOCK_NB) == 0 && fstat(file.get(), &facts) == 0 &&
+         facts.st_nlink > 0;
+}
+
+class SessionFile final : public budget::SessionMemory {
+ public:
+  SessionFile(fs::path folder, std::string prefix) : folder_(std::move(folder)), prefix_(std::move(prefix)) {
+    if (!IsPrivate(folder_)) return;
+    std::error_code error;
+    std::vector<std::pair<fs::file_time_type, fs::path>> files;
+    for (fs::directory_iterator it(folder_, error), end; it != end; it.increment(error)) {
+      if (const auto written = it->last_write_time(error); !error) files.emplace_back(written, it->path());
+    }
+    std::ranges::sort(files, std::greater());
+    for (const auto& [written, path] : files) {
+      const bool expired = written < fs::file_time_type::clock::now() - budget::kFloorTerm;
+      if (!expired && (file_ || !path.filename().string().starts_with(prefix_))) continue;
+      Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+      if (!Lock(file)) continue;
+      if (expired) {
+        unlink(path.c_str());
+      } else {
+        path_ = path;
+        file_ = std::move(file);
+      }
+    }
+  }
+
+  std::string Load() const override {
+    std::string page(kPage, '\0');
+    if (!file_ || pread(file_.get(), page.data(), kPage, 0) != std::ssize(page)) return "";
+    return page.substr(2, static_cast<uint8_t>(page[0]) << 8 | static_cast<uint8_t>(page[1]));
+  }
+
+  void Store(const std::string& bytes) override {
+    if (!bytes.empty() && Write(bytes)) return;
+    if (!bytes.empty() && !std::exchange(warned_, true)) {
+      spdlog::warn(
+          "this host will need a planner after a restart, since it cannot keep its session in {}: {}",
+          folder_.string(), std::generic_category().message(errno));
+    }
+    // An earlier session must not be resumed.
+    if (file_) unlink(path_.c_str());
+    file_ = Descriptor();
+  }
+
+ private:
+  bool Write(const std::string& bytes) {
+    if (!file_) {
+      mkdir(folder_.c_str(), S_IRWXU);
+      if (!IsPrivate(folder_)) return false;
+      path_ = folder_ / (prefix_ + "XXXXXX");
+      file_ = Descriptor(mkostemp(path_.data(), O_CLOEXEC));
+      if (!Lock(file_)) return false;
+    }
+    std::string page = {static_cast<char>(bytes.size() >> 8), static_cast<char>(bytes.size())};
+    page += bytes;
+    errno = EFBIG;
+    if (page.size() > kPage) return false;
+    page.resize(kPage);
+    return pwrite(file_.get(), page.data(), kPage, 0) == std::ssize(page);
+  }
+
+  fs::path folder_;
+  std::string prefix_;
+  std::string path_;
+  Descriptor file_;
+  bool warned_ = false;
+};
+
+}  // namespace
+
+fs::path SessionFolder() {
+  const char* own = std::getenv("RUNTIME_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+  const std::string folders = own != nullptr ? own : "/dev/shm";
+  return fs::path(folders.substr(0, folders.find(':'))) / absl::StrCat("tariff-sessions-", geteuid());
+}
+
+std::shared_ptr<budget::SessionMemory> OpenSessionFile(fs::path folder, const HostConfig& host) {
+  return std::make_shared<SessionFile>(std::move(folder), PrefixOf(host));
+}
+
+}  // namespace tariff

@@ -1,0 +1,144 @@
+// Under a cap, baselines outlive the loss of a matcher and restarts of hosts, whatever has become of the
+// planner.
+#include <gtest/gtest.h>
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "failures/reshaping.h"
+
+namespace tariff::lab {
+namespace {
+
+constexpr double kCap = 5;
+
+// One matcher has all twelve hosts, and another stands by. It has run for 8 s.
+class Shard : public Reshaping {
+ public:
+  explicit Shard(Duration duration, int rate = 400)
+      : Reshaping(
+            Script(duration, "regions.east = { hosts = { gen2 = 12 }, rate = " + std::to_string(rate) + " }"),
+            WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(kCap); })) {
+    Until(8s);
+    const bool first = Metric(Find(Kind::kMatcher), "tariff_matcher_attached_hosts") > 0;
+    feeder = Find(Kind::kMatcher, first ? 0 : 1);
+    standby = Find(Kind::kMatcher, first ? 1 : 0);
+  }
+
+  std::vector<NodeId> All(Kind kind) { return run().fleet().layout().Find(kind); }
+  NodeId Planner() {
+    const NodeId first = Find(Kind::kCoordinator);
+    return run().fleet().layout().nodes[first].name == newest().plan().planner()
+               ? first
+               : Find(Kind::kCoordinator, 1);
+  }
+  void Kill(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : nodes) engine().Kill(node);
+  }
+  void Start(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : nodes) engine().Start(node);
+  }
+  void Restart(const std::vector<NodeId>& nodes, Duration down = 200ms) {
+    Kill(nodes);
+    Until(run().now() + down);
+    Start(nodes);
+  }
+  void FinishWithinTheCap() {
+    Finish();
+    EXPECT_TRUE(run().fleet().leased_peak().Fits());
+  }
+
+  NodeId feeder{};
+  NodeId standby{};
+};
+
+TEST(Heirs, AStandbyTakesOverAtOnceWithoutAPlanner) {
+  Shard trial(18s);
+  trial.Kill(trial.All(Kind::kCoordinator));
+  trial.Until(11s);
+  trial.Kill({trial.feeder});
+  trial.FinishWithinTheCap();
+  EXPECT_EQ(trial.Unanswered(11300ms), 0);
+}
+
+// Hosts may have been invited, have left, or have been admitted in part.
+TEST(Heirs, ThePlannerMayDieAtAnyStepOfAFailover) {
+  for (const Duration after : {0ms, 5ms, 30ms, 60ms, 90ms, 120ms, 200ms, 1000ms}) {
+    Shard trial(16s);
+    trial.Kill({trial.feeder});
+    trial.Until(8s + after);
+    trial.Kill(trial.All(Kind::kCoordinator));
+    trial.FinishWithinTheCap();
+    EXPECT_EQ(trial.Unanswered(8600ms), 0) << Millis(after);
+  }
+}
+
+TEST(Heirs, EveryRouterAndHostRestartsInTurnWithoutAPlanner) {
+  Shard trial(38s);
+  trial.Kill(trial.All(Kind::kCoordinator));
+  trial.Until(10s);
+  trial.Restart({trial.standby});
+  trial.Until(13s);
+  trial.Restart({trial.feeder}, 7s);
+  trial.Until(23s);
+  trial.Restart({trial.standby});
+  trial.Until(26s);
+  for (const NodeId host : trial.All(Kind::kHost)) trial.Restart({host}, 500ms);
+  trial.Until(35s);
+  trial.Kill({trial.feeder});
+  trial.FinishWithinTheCap();
+  EXPECT_LE(trial.Unanswered(2s), 100);
+  EXPECT_EQ(trial.Unanswered(35300ms), 0);
+}
+
+TEST(Heirs, AMatcherDiesAsTheCoordinatorsRestart) {
+  Shard trial(20s);
+  trial.Kill({trial.feeder});
+  trial.Restart(trial.All(Kind::kCoordinator));
+  trial.FinishWithinTheCap();
+  EXPECT_LE(trial.Unanswered(8600ms), 20);
+  EXPECT_GT(trial.Lanes(18s, 20s), 0.85 * kCap) << "the dead matcher's floor is free too";
+}
+
+TEST(Heirs, AFloorFollowsItsHostsWithoutTheStoreAndOutlivesThePlanner) {
+  Shard trial(24s);
+  trial.Kill(trial.All(Kind::kStore));
+  trial.Until(9s);
+  trial.Restart({trial.feeder}, 500ms);
+  trial.Until(15s);
+  trial.Restart({trial.Planner()});
+  trial.FinishWithinTheCap();
+  EXPECT_EQ(trial.Unanswered(10s), 0);
+}
+
+TEST(Heirs, AThirdOfTheHostsPauseWithTheirMatcherAndThePlanner) {
+  Shard trial(16s);
+  const std::vector<NodeId> hosts = trial.All(Kind::kHost);
+  for (const NodeId node : {trial.Planner(), trial.feeder, hosts[0], hosts[1], hosts[2], hosts[3]})
+    trial.engine().Pause(node);
+  trial.FinishWithinTheCap();
+  EXPECT_EQ(trial.Unanswered(11500ms), 0);
+}
+
+// The matcher has a planner and new hosts, and its old hosts have its heir.
+TEST(Heirs, EachSideOfAPartitionServesWithinOneCap) {
+  for (const bool restarts : {false, true}) {
+    Shard trial(24s);
+    const std::vector<NodeId> hosts = trial.All(Kind::kHost);
+    const std::vector<NodeId> later(hosts.begin() + 6, hosts.end());
+    trial.Kill(later);
+    trial.Until(14s);
+    std::set<sim::MachineId> away(hosts.begin(), hosts.begin() + 6);
+    away.insert({trial.standby, trial.Find(Kind::kGateway)});
+    trial.Partition(away);
+    trial.Start(later);
+    trial.Until(17s);
+    if (restarts) trial.Restart({trial.feeder, trial.Planner()});
+    trial.FinishWithinTheCap();
+    EXPECT_GT(trial.Lanes(22s, 24s), 0.25 * kCap);
+  }
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -15,6 +15,7 @@ import pytest
 from pytest import approx
 
 from harness import BIN, ROOT, loopback_address, wait_for
+from known_bug import known_bug, promise
 from model_fleet import ONE_SCORER, TWO_SCORERS, ModelFleet, api  # noqa: F401
 
 if not (BIN / "tariff-host-onnx").exists() and not os.environ.get("CI"):
@@ -200,6 +201,12 @@ def test_a_context_is_repeated_for_a_model_whose_rows_are_independent(switch, us
     inputs = [("user", T.FLOAT, [users, 2]), ("x", T.FLOAT, ["n", 2])]
     fleet = switch(models.model(nodes, inputs, [("y", T.FLOAT, ["n", 1])], one=[1]), keys)
     assert fleet.scores(IDS, {"user": [2.0, -1.0]}, x=X) == LINEAR
+
+
+@known_bug("made-up items that are all alike do not show that the items come before the batch")
+def test_a_model_whose_items_come_first_gets_whole_lists_though_it_has_a_sample(switch):
+    fleet = switch(models.product_with_the_mean(["item", "list"]), "sample.x = 1\nlistwise = true")
+    promise(fleet.scores(IDS, x=IDS) == {7: 56, 8: 64, 9: 72}, "the list's own scores")
 
 
 def plus_the_mean(batch, *columns):

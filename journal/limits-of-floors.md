@@ -27,7 +27,7 @@ If the cap is lifted and put back, it may have heard only the lift. So the other
 ## A restore that no coordinator outlives
 
 A matcher that is cut off may have been granted the whole cap after the backup was made, by a planner that has since forgotten it. Its hosts can then spend up to their lanes.
-Nobody in reach can tell that from a run in which it holds nothing. So under a cap that the silent hosts could fill, nothing can be granted (`*HostsThatLeftASilentMatcher*`).
+Nobody in reach can tell that from a run in which it holds nothing. So under a cap that the silent hosts could fill, matchers keep what they hold, and one that has restarted can be granted nothing (`*HostsThatLeftASilentMatcher*`).
 If the backup expects no hosts in a region, and nothing is heard from it, nothing bounds those lanes.
 
 ## All of a region's matchers stay down while nobody plans

@@ -10,6 +10,8 @@ counted for 2.6 s from when the planner heard of them, and not from when they ha
 **Fix.** The spread limits a lease as it does a floor, and hosts say when they left. Matchers and rolls state that they keep to this, since those of 0.4.0 do not.
 A new planner's first roll also lowered every spread to 0 for a moment, and no longer does.
 
-**Cost.** A matcher that loses over a tenth of its hosts needs a planner to go on lending all of its lease.
+In the simulator nothing is refused from 3.5 s on. The region still serves little until then. The run on real processes could be repeated only on a starved machine, where it still failed.
+
+**Cost.** A matcher that loses over a tenth of its hosts needs a planner to go on lending all of its lease after 2 s.
 
 **Test.** `Heirs.AThirdOfTheHostsPause*`.

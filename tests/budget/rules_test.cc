@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <limits>
+#include <memory>
 
 #include "tariff/budget/apportion.h"
 #include "tariff/budget/giver.h"
@@ -182,6 +183,16 @@ TEST_F(LeaseRules, ASuccessorWaitsOutTheLeaseAndThenTheFloorOfAMatcherThatItCann
   EXPECT_EQ(PoolOfB(successor, kLeaseTerm), 0);
   EXPECT_EQ(PoolOfB(successor, kFloorTerm - kLeaseTerm), kCap / 2);
   EXPECT_EQ(PoolOfB(successor, 5s), kCap);
+}
+
+TEST_F(LeaseRules, AHostThatRestartsJustAfterAMoveResumesItsNewSession) {
+  const auto memory = std::make_shared<SessionMemory>();
+  host_.Resume(now_, memory);
+  Beat(host_, a_);
+  host_.MoveTo("b");
+  const uint64_t session = Beat(host_, b_);
+  other_host_.Resume(now_, memory);
+  EXPECT_EQ(other_host_.Show(now_).value_or(wire::Session()).id(), session);
 }
 
 // `b` may have been granted it while the store was down.

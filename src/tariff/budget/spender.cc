@@ -37,6 +37,7 @@ void Spender::Resume(Time now, std::shared_ptr<SessionMemory> memory) {
   wire::SavedSession saved;
   if (!memory_ || !saved.ParseFromString(memory_->Load()) || saved.lanes() != state_.lanes()) return;
   state_ = std::move(saved);
+  had_escrow_ = true;
   wanted_ = stay().matcher();
   wants_lodging_ = state_.has_lodging();
   shown_at_ = left_at_ = now;
@@ -44,9 +45,9 @@ void Spender::Resume(Time now, std::shared_ptr<SessionMemory> memory) {
   free_at_ = now + (state_.checked_out() ? NoShorter(kLeaving) : kLongestLead);
 }
 
-// A session without an escrow has no admission to lose, so a host without a cap saves nothing.
+// A host that has never been under a cap has no admission to keep or to give back.
 void Spender::Save() const {
-  if (memory_) memory_->Store(!last_ && state_.session().has_deposit() ? state_.SerializeAsString() : "");
+  if (memory_) memory_->Store(!last_ && had_escrow_ ? state_.SerializeAsString() : "");
 }
 
 void Spender::MoveTo(const Place& place) {
@@ -171,6 +172,7 @@ void Spender::OnDeposit(Time now, const wire::Deposit& deposit) {
   if (stay().deposit().number() - deposit.number() - 1 < kMostDeposits || deposit.escrows().empty()) return;
   *(state_.has_lodging() ? state_.mutable_lodging() : state_.mutable_session())->mutable_deposit() = deposit;
   brought_.Clear();
+  had_escrow_ = true;
   Save();
 }
 

@@ -74,6 +74,7 @@ class Spender {
   // Whatever a message says of this has been saved first.
   wire::SavedSession state_;
   std::shared_ptr<SessionMemory> memory_;
+  bool had_escrow_ = false;
   std::string wanted_;
   bool wants_lodging_ = false;
   bool orphaned_ = false;

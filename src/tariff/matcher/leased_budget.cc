@@ -272,6 +272,8 @@ std::vector<LinkId> LeasedBudget::OnVersion(Time now) {
   if (!lender_.capped()) {
     askers_.clear();
     ungranted_at_ = kNever;
+    // No host has a will at a first cap, so none need be woken then.
+    took_lodgers_ = true;
     for (auto& [link, lessee] : lessees_) lessee = {.session = lessee.session};
   }
   for (const Peer* peer : matcher_.peers()) {

@@ -1,0 +1,60 @@
+// Known bugs of hosts that lose their matchers.
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "failures/reshaping.h"
+
+namespace tariff::lab {
+namespace {
+
+// A host links to two matchers, and dials a third only once it has given both up.
+TEST(KnownBugOfLostMatchers, TwoOfFourThatPauseTogetherCostRequests) {
+  int64_t most = 0;
+  for (const size_t other : {1, 2, 3}) {
+    Reshaping trial(Script(9s, "cell_hosts = 6\nregions.east = { hosts = { gen2 = 12 }, rate = 300 }"));
+    trial.Until(7s);
+    std::vector<NodeId> matchers = trial.run().fleet().layout().Find(Kind::kMatcher);
+    std::ranges::stable_sort(matchers, {},
+                             [&](NodeId id) { return -trial.Metric(id, "tariff_matcher_attached_hosts"); });
+    for (const NodeId matcher : {matchers[0], matchers[other]}) trial.engine().Pause(matcher);
+    trial.run().Finish();
+    EXPECT_EQ(trial.Unanswered(8s), 0);
+    most = std::max(most, trial.Unanswered(6s));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most, 2), "most");
+}
+
+// Its vow keeps the change from it. See journal/limits-of-floors.md.
+TEST(KnownBugOfLostMatchers, AHostThatLosesAllThatItKnowsStopsIfAChangeComes) {
+  Reshaping trial(Script(11s, "cell_hosts = 3\nregions.east = { hosts = { gen2 = 6 }, rate = 200 }"));
+  const NodeId host = trial.cell(0).hosts[0];
+  for (const NodeId matcher : trial.cell(1).matchers) trial.engine().Kill(matcher);
+  trial.Until(3s);
+  trial.Partition({trial.cell(0).matchers[0], trial.cell(0).matchers[1]});
+  for (const NodeId matcher : trial.cell(1).matchers) trial.engine().Start(matcher);
+  trial.Edit([](wire::Policy& policy) { policy.set_host_budget(0.8); });
+  trial.Until(6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(trial.Serving(host)), "Serving");
+  trial.Until(10s);
+  EXPECT_TRUE(trial.Serving(host));
+}
+
+// The matcher may be serving the other half.
+TEST(KnownBugOfLostMatchers, WithoutAPlannerOneThatDiesWithHalfOfItsHostsLeavesTheOthersNothing) {
+  Reshaping trial(
+      Script(12s, "regions.east = { hosts = { gen2 = 6 }, rate = 100, budget = 0.5 }",
+             R"({ at_s = 5, do = "kill", role = "control" }, { at_s = 7, do = "kill", fraction = 0.5 })"));
+  trial.Until(6900ms);
+  const bool first = trial.Metric(trial.Find(Kind::kMatcher), "tariff_matcher_attached_hosts") > 0;
+  trial.Until(7s);
+  trial.engine().Kill(trial.Find(Kind::kMatcher, first ? 0 : 1));
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(2s, 6500ms), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(10s), 0), "Unanswered");
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -1,23 +1,48 @@
 // An adversary pauses nodes and cuts them off while allowance is lent, and restarts others on the side that
 // knows nothing of it.
+#include <cmath>
+#include <deque>
 
+#include "failures/liar.h"
 #include "failures/trial.h"
 #include "tariff/economy/random.h"
 
 namespace tariff::lab {
 namespace {
 
+// Weakens a rule from outside, by changing what one kind of node says.
+struct Lie {
+  std::string name;
+  Kind of;
+  Edit edit;
+  // Each coordinator takes itself for a majority.
+  bool alone = false;
+};
+void PrintTo(const Lie& lie, std::ostream* out) { *out << lie.name; }
+
+// The most lanes that a version lets the hosts of its only region have, with any cut that they may lack.
+double Counted(const Snapshot& stored) {
+  if (const wire::Census& row = stored.state().census(0); row.cut() != 0)
+    return std::min(row.region_cap(), row.fleet_cap());
+  return std::min(stored.RegionCap(0)->lanes, stored.FleetCap() ? stored.FleetCap()->lanes : HUGE_VAL);
+}
+
 // Two cells under one cap. Nodes are on the mainland, with the store, or on an island. Users reach both.
 class Adversary {
  public:
   struct Harm {
+    // Moments at which the hosts had subleases for more than the stored version counts for them.
+    int on_lent = 0;
     double spend_peak = 0;
     double reversions = 0;
+    // The subleases passed their cap at some instant.
+    bool overleased = false;
 
-    bool any() const { return spend_peak > 1.05 || reversions > 0; }
+    bool any() const { return on_lent > 0 || spend_peak > 1.05 || reversions > 0 || overleased; }
   };
 
-  Adversary(uint64_t seed, Duration duration) : random_(Random::Mix(seed)), trial_(Fleet(seed, duration)) {
+  Adversary(uint64_t seed, Duration duration, const std::optional<Lie>& lie)
+      : end_(duration), random_(Random::Mix(seed)), trial_(Fleet(seed, duration), Telling(lie)) {
     island_.resize(trial_.run().fleet().layout().size());
     trial_.engine().paths().SetLoss([this](sim::MachineId from, sim::MachineId to) {
       const bool crosses = std::max(from, to) < std::ssize(island_) && island_[from] != island_[to];
@@ -25,7 +50,14 @@ class Adversary {
     });
   }
 
-  const Cell& cell() { return trial_.run().fleet().layout().cells[0]; }
+  const Cell& cell() { return trial_.run().fleet().layout().cells[cell_]; }
+  // So few hosts all meet at one matcher, which need not be of the first cell.
+  void AttackTheWorkingCell() { cell_ = trial_.WorkingCell(); }
+  // Of that cell: the matcher that works, if either does, and the other.
+  std::pair<NodeId, NodeId> matchers() {
+    const int seat = cell().matchers[1] == trial_.WorkingMatcher() ? 1 : 0;
+    return {cell().matchers[seat], cell().matchers[1 - seat]};
+  }
   NodeId gateway() { return trial_.Find(Kind::kGateway); }
   NodeId coordinator(int index) { return trial_.Find(Kind::kCoordinator, index); }
   void Move(NodeId node, bool to_island) { island_[node] = to_island; }
@@ -41,8 +73,11 @@ class Adversary {
     trial_.run().Ask(request, [](Time, const wire::AdminResponse&) {});
   }
   void Wait(Duration length) {
-    for (const Duration end = trial_.run().now() + length; trial_.run().now() < end;)
+    for (const Duration end = trial_.run().now() + length; trial_.run().now() < end;) {
       trial_.run().RunUntil(trial_.run().now() + 10ms);
+      const SnapshotPtr stored = trial_.run().fleet().store().newest();
+      on_lent_ += stored && trial_.run().fleet().leased_lanes() > Counted(*stored) * (1 + 1e-5) ? 1 : 0;
+    }
   }
 
   void PlayEpisode() {
@@ -76,10 +111,11 @@ class Adversary {
     Wait(3s);
   }
 
-  // The trial also holds the subleases to their cap at every instant.
   Harm Finish() {
+    trial_.run().RunUntil(end_);
+    if (!trial_.run().fleet().leased_peak().Fits()) return {.overleased = true};
     trial_.Finish();
-    return {trial_.Figure("region_spend_peak"), trial_.Figure("host_version_reversions")};
+    return {on_lent_, trial_.Figure("region_spend_peak"), trial_.Figure("host_version_reversions")};
   }
 
  private:
@@ -90,22 +126,46 @@ class Adversary {
     return scenario;
   }
 
+  sim::Options Telling(const std::optional<Lie>& lie) {
+    const auto through = [this, lie](Kind kind, Network& network) -> Network& {
+      return lie && lie->of == kind ? liars_.emplace_back(network, lie->edit) : network;
+    };
+    sim::Options options;
+    options.parts.coordinator = [=](CoordinatorConfig config, Network& network, Store& store) {
+      if (lie && lie->alone) config.peers.clear();
+      return MakeCoordinator(std::move(config), through(Kind::kCoordinator, network), store);
+    };
+    options.parts.matcher = [=](MatcherConfig config, Network& network) {
+      return MakeMatcher(std::move(config), through(Kind::kMatcher, network));
+    };
+    options.parts.host = [=](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
+                             Ledger* ledger) {
+      return MakeHost(std::move(config), through(Kind::kHost, network), ranker, lanes, ledger);
+    };
+    return options;
+  }
+
   int Below(int64_t limit) { return static_cast<int>(random_.Next() % limit); }
   bool Chance(double share) { return random_.Uniform() < share; }
   Duration Between(double least_s, double most_s) {
     return FromSeconds(std::lerp(least_s, most_s, random_.Uniform()));
   }
 
+  Duration end_;
   Random random_;
+  std::deque<Liar> liars_;
   std::vector<bool> island_;
   // Which way the cut lets packets pass, if either.
   std::optional<bool> open_from_island_;
+  int on_lent_ = 0;
+  int cell_ = 0;
   Trial trial_;
 };
 
-Adversary::Harm Play(uint64_t seed) {
+Adversary::Harm Play(uint64_t seed, const std::optional<Lie>& lie = {}, bool working_cell = false) {
   constexpr int kEpisodes = 4;
-  Adversary adversary(seed, 2s + kEpisodes * 17s);
+  Adversary adversary(seed, 2s + kEpisodes * 17s, lie);
+  if (working_cell) adversary.AttackTheWorkingCell();
   adversary.Wait(2s);
   for (int episode = 0; episode < kEpisodes; ++episode) adversary.PlayEpisode();
   return adversary.Finish();
@@ -116,18 +176,63 @@ constexpr int kSeeds = 24;
 class Amnesia : public ::testing::TestWithParam<int> {};
 
 TEST_P(Amnesia, SpendsNothingThatWasLentAndLowersNoVersion) {
-  const Adversary::Harm harm = Play(GetParam());
+  const Adversary::Harm harm = Play(GetParam(), {}, /*working_cell=*/GetParam() > kSeeds);
+  EXPECT_FALSE(harm.overleased);
+  EXPECT_EQ(harm.on_lent, 0);
   EXPECT_LE(harm.spend_peak, 1.05);
   EXPECT_EQ(harm.reversions, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(, Amnesia, ::testing::Range(1, kSeeds + 1));
+INSTANTIATE_TEST_SUITE_P(, Amnesia, ::testing::Range(1, kSeeds + 13));
+
+class WeakenedRule : public ::testing::TestWithParam<Lie> {};
+
+TEST_P(WeakenedRule, IsCaughtOnTheSameSeeds) {
+  int seed = 1;
+  while (seed <= kSeeds && !Play(seed, GetParam()).any()) ++seed;
+  EXPECT_LE(seed, kSeeds);
+}
+
+// To a host that has restarted, it says that it has long run, and has just had that host's vow.
+void MatcherVouches(wire::Message& message) {
+  if (!message.has_beat()) return;
+  wire::Beat& beat = *message.mutable_beat();
+  beat.set_trusted(true);
+  if (beat.up_us() == 0) return;
+  beat.set_up_us(Duration(1h).count());
+  beat.mutable_vow()->clear_matchers();
+  beat.mutable_vow()->set_age_us(1);
+  beat.mutable_vow()->set_version(1);
+}
+
+// It confirms a lower grant without regard to what its hosts and its predecessor may still hold.
+void ConfirmAlone(wire::Message& message) {
+  if (!message.has_holding()) return;
+  message.mutable_holding()->clear_held();
+  message.mutable_holding()->clear_young();
+  message.mutable_holding()->clear_unaware();
+}
+
+// Its hosts then hand a successor a floor that the planner has long given to others.
+void DepositForGood(wire::Message& message) {
+  if (!message.beat().has_deposit()) return;
+  wire::Deposit& deposit = *message.mutable_beat()->mutable_deposit();
+  deposit.set_until_us(deposit.until_us() + Duration(1h).count());
+}
+
+INSTANTIATE_TEST_SUITE_P(, WeakenedRule,
+                         ::testing::Values(Lie{"PollsNeedNoMajority", Kind::kCoordinator,
+                                               [](wire::Message&) {}, true},
+                                           Lie{"AMatcherConfirmsAlone", Kind::kMatcher, ConfirmAlone},
+                                           Lie{"RestartedMatchersVouch", Kind::kMatcher, MatcherVouches}),
+                         ::testing::PrintToStringParamName());
 
 // The owner confirms a cut and restarts. The standby, which has not heard of the cut, vouches for the new
 // owner, and then leaves it to confirm the cut too.
-Adversary::Harm ConfirmInTurn() {
-  Adversary adversary(1, 16s);
-  const auto [owner, standby] = std::pair(adversary.cell().matchers[0], adversary.cell().matchers[1]);
+Adversary::Harm ConfirmInTurn(bool working_cell, const std::optional<Lie>& lie = {}) {
+  Adversary adversary(1, 16s, lie);
+  if (working_cell) adversary.AttackTheWorkingCell();
+  const auto [owner, standby] = adversary.matchers();
   adversary.Wait(2s);
   for (const NodeId host : adversary.cell().hosts) adversary.Move(host, true);
   adversary.Move(standby, true);
@@ -141,11 +246,15 @@ Adversary::Harm ConfirmInTurn() {
   return adversary.Finish();
 }
 
-TEST(ConfirmingInTurn, ReleasesNothing) { EXPECT_FALSE(ConfirmInTurn().any()); }
+TEST(ConfirmingInTurn, ReleasesNothing) {
+  for (const bool working_cell : {false, true})
+    EXPECT_FALSE(ConfirmInTurn(working_cell).any()) << working_cell;
+  EXPECT_TRUE(ConfirmInTurn(true, Lie{"", Kind::kMatcher, DepositForGood}).any());
+}
 
 // Allowance is lent without a coordinator, which then meets the silent hosts and a restarted matcher.
 TEST(ALostCoordinator, HoldsUpNoLendingAndVouchesForNothing) {
-  Adversary adversary(1, 14s);
+  Adversary adversary(1, 14s, {});
   adversary.Wait(2s);
   adversary.Move(adversary.coordinator(1), true);
   adversary.Wait(3s);
@@ -159,8 +268,10 @@ TEST(ALostCoordinator, HoldsUpNoLendingAndVouchesForNothing) {
 
 // Both matchers agree to a cut that their hosts and one coordinator never hear of. Then one restarts among
 // those.
-Adversary::Harm RestartAmongHalf() {
-  Adversary adversary(1, 16s);
+Adversary::Harm RestartAmongHalf(bool working_cell, const std::optional<Lie>& lie = {}) {
+  Adversary adversary(1, 16s, lie);
+  if (working_cell) adversary.AttackTheWorkingCell();
+  const NodeId owner = adversary.matchers().first;
   adversary.Wait(2s);
   for (const NodeId host : adversary.cell().hosts) adversary.Move(host, true);
   adversary.Move(adversary.coordinator(1), true);
@@ -168,12 +279,16 @@ Adversary::Harm RestartAmongHalf() {
   adversary.Wait(2s);
   adversary.SetBudget(0.3);
   adversary.Wait(5s);
-  adversary.Restart(adversary.cell().matchers[0], true, 100ms);
+  adversary.Restart(owner, true, 100ms);
   adversary.Wait(6s);
   return adversary.Finish();
 }
 
-TEST(PartialRead, SpendsNothingThatWasGivenAway) { EXPECT_FALSE(RestartAmongHalf().any()); }
+TEST(PartialRead, SpendsNothingThatWasGivenAway) {
+  for (const bool working_cell : {false, true})
+    EXPECT_FALSE(RestartAmongHalf(working_cell).any()) << working_cell;
+  EXPECT_TRUE(RestartAmongHalf(true, Lie{"", Kind::kMatcher, DepositForGood}).any());
+}
 
 }  // namespace
 }  // namespace tariff::lab

@@ -71,6 +71,14 @@ TEST_F(WithoutControlPlane, ARestartedHostRejoinsIfBothItsMatchersStayedUp) {
   EXPECT_GT(trial_.Answers(host_, 4s, 5s), 25);
 }
 
+TEST_F(WithoutControlPlane, ARestartedHostWaitsForAMatcherThatIsSilent) {
+  trial_.engine().Pause(standby_);
+  EXPECT_FALSE(Restart(host_));
+  trial_.engine().Resume(standby_);
+  trial_.run().RunUntil(7s);
+  EXPECT_TRUE(trial_.Serving(host_));
+}
+
 TEST_F(WithoutControlPlane, ARestartedHostRejoinsIfARestartedMatcherHasMetItSince) {
   EXPECT_TRUE(Restart(standby_));
   EXPECT_TRUE(Restart(host_));

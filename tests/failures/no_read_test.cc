@@ -1,6 +1,9 @@
 // Nodes restart while no read can be had. Those that ran on are their witnesses.
 #include <gtest/gtest-spi.h>
 
+#include <deque>
+
+#include "failures/liar.h"
 #include "failures/reshaping.h"
 
 namespace tariff::lab {
@@ -58,6 +61,81 @@ TEST(Assurances, AllMatchersCanRestartAtOnce) {
   trial.Finish();
   EXPECT_EQ(trial.Unanswered(2s, 2700ms), 0);
   EXPECT_EQ(trial.Unanswered(4500ms), 0);
+}
+
+TEST(Assurances, AreNotNeededFromHostsThatAreExpectedAndNeverStarted) {
+  Reshaping trial(Script(8s, kOneRegion, kNoCoordinator),
+                  WithFirstPolicy([](wire::Policy& policy) { ExpectHosts(policy, kEast, 12); }));
+  trial.Until(3s);
+  RestartMatchers(trial, 1s);
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(2s, 2700ms), 0);
+  EXPECT_EQ(trial.Unanswered(6s), 0);
+}
+
+// A region's hosts and a gateway miss a cut that its matchers take. Those then restart on the hosts' side.
+// Returns whether the hosts work there, on an allowance that nobody makes up for.
+bool SpendsWhatWasGivenAway(
+    Duration cut_off_for, bool restarted_before, const Edit& lie = [](auto&) {}) {
+  std::deque<Liar> liars;
+  sim::Options options;
+  options.parts.host = [&](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
+                           Ledger* ledger) {
+    return MakeHost(std::move(config), liars.emplace_back(network, lie), ranker, lanes, ledger);
+  };
+  Reshaping trial(Script(cut_off_for + 9s, R"(
+      regions.east = { hosts = { gen2 = 3 }, rate = 100, rtt_ms = { west = 1 } }
+      regions.west = { hosts = { gen2 = 3 }, rate = 100 })"),
+                  options);
+  trial.Until(3s);
+  const Cell& cell = trial.cell(0);
+  std::set<sim::MachineId> island(cell.hosts.begin(), cell.hosts.end());
+  island.insert(trial.Find(Kind::kGateway));
+  trial.Partition(island);
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget(0.3); });
+  if (restarted_before) RestartMatchers(trial, 100ms);
+  trial.Until(3s + cut_off_for);
+  const auto held = [&] { return trial.Status().regions(kEast).stranded() > 1.5; };
+  EXPECT_TRUE(!held() || cut_off_for < 12s);
+  trial.Kill(cell.matchers);
+  trial.CutOffCell(0);
+  RestartMatchers(trial, 100ms);
+  trial.run().Finish();
+  return !held() && trial.Answers(cell.hosts[0], 4s + cut_off_for, 1h) > 0;
+}
+
+TEST(Assurances, KeepTheAllowanceOfSilentHostsUntilTheyHaveRunOutAndNoLonger) {
+  for (const bool restarted : {false, true}) {
+    for (const Duration cut_off_for : {2s, 5s, 8s, 9s, 10s, 11s, 13s})
+      EXPECT_FALSE(SpendsWhatWasGivenAway(cut_off_for, restarted)) << Seconds(cut_off_for) << restarted;
+  }
+}
+
+TEST(WeakenedAssurances, AreCaughtIfTheyNeverAgeOrIfAnyHostVouches) {
+  EXPECT_TRUE(SpendsWhatWasGivenAway(13s, false, [](wire::Message& message) {
+    if (message.beat().has_uncapped()) message.mutable_beat()->mutable_uncapped()->set_age_us(1);
+  }));
+  EXPECT_TRUE(SpendsWhatWasGivenAway(13s, false, [](wire::Message& message) {
+    if (message.has_beat()) message.mutable_beat()->set_trusted(true);
+  }));
+}
+
+int64_t UnansweredAfterARestart(std::string_view fleet, Duration down) {
+  Reshaping trial(Script(down + 7s, fleet, kNoCoordinator));
+  trial.Until(3s);
+  RestartMatchers(trial, down);
+  trial.run().Finish();
+  return trial.Unanswered(down + 5s);
+}
+
+TEST(Escrows, LetAllMatchersRestartUnderACapWithoutARead) {
+  EXPECT_EQ(UnansweredAfterARestart("fleet_budget = 0.6" + std::string(kOneRegion), 1s), 0);
+}
+
+// Their predecessors may only have been cut off from the hosts, and have confirmed a first cut.
+TEST(KnownBug, MatchersThatAreAllDownForOverTenSecondsNeedARead) {
+  const int64_t late = UnansweredAfterARestart(kOneRegion, 11s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
 }
 
 TEST(Vows, AllHostsCanRestartAgainAndAgain) {

@@ -41,6 +41,17 @@ TEST(Relays, RestartedNodesCatchUpThroughThemWithoutTheStore) {
   }
 }
 
+// Half of its hosts are too few to bear witness.
+TEST(Relays, NoRestartedMatcherServesOnARelaysWordAlone) {
+  Trial trial(Script(7s, kRelayed, R"({ at_s = 4, for_s = 0.2, do = "kill", role = "router" },
+                                      { at_s = 3.9, do = "kill", fraction = 0.5, region = "east" })"));
+  trial.run().RunUntil(3900ms);
+  for (const NodeId coordinator : trial.run().fleet().layout().Find(Kind::kCoordinator))
+    trial.engine().Kill(coordinator);
+  trial.run().RunUntil(6s);
+  for (const int seat : {0, 1}) EXPECT_FALSE(trial.Serving(trial.Find(Kind::kMatcher, seat)));
+}
+
 nlohmann::ordered_json ControlFigures(int cells) {
   const Scenario scenario =
       Script(3s,

@@ -19,6 +19,24 @@ class Reshaping : public Trial {
   void Until(Duration time) { run().RunUntil(time); }
   const wire::State& newest() { return run().fleet().store().newest()->state(); }
   const Cell& cell(int index) { return run().fleet().layout().cells[index]; }
+  std::vector<NodeId> All(Kind kind) { return run().fleet().layout().Find(kind); }
+  void Kill(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : nodes) engine().Kill(node);
+  }
+  void Start(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : nodes) engine().Start(node);
+  }
+  // In order. That takes half a second.
+  void Stop(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : nodes)
+      engine().Call(node, [role = run().fleet().role(node)](Time now) { role->Drain(now); });
+    Until(run().now() + 500ms);
+    Kill(nodes);
+  }
+  void Restart(const std::vector<NodeId>& nodes) {
+    Kill(nodes);
+    Start(nodes);
+  }
 
   // Applies the newest policy, so edited, and lets that be stored.
   void Edit(const PolicyEdit& edit) {

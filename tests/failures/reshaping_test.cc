@@ -32,7 +32,7 @@ constexpr std::string_view kNorthCutOff =
 TEST(MissedCut, IsMadeUpForFromDepthWhichReturnsAfterwards) {
   Reshaping trial(
       Script(19s, kLight, std::string(kNorthCutOff) + R"({ at_s = 5, do = "budget", value = 0.5 })"));
-  trial.FinishAndCheck({"refused_without_cause"});
+  trial.FinishAndCheck();
   EXPECT_GT(trial.Lanes(8s, 13s, kNorth), 2.5) << "it has not heard of the cut";
   EXPECT_LE(trial.MostLanes(7s, 19s), 1.05 * 6);
   EXPECT_EQ(trial.Unanswered(4s), 0);

@@ -59,6 +59,8 @@ TEST(Restart, HostsThatHaveLongHadNoWorkServeAtOnce) {
 
 TEST(Restart, HostsThatHaveJustWorkedFirstPayForIt) {
   Trial trial(AllHostsRestart(1200, 0.01));
+  trial.run().RunUntil(3100ms);
+  EXPECT_FALSE(trial.Serving(trial.Find(Kind::kHost)));
   trial.run().RunUntil(3200ms);
   EXPECT_TRUE(trial.Serving(trial.Find(Kind::kHost)));
   trial.Finish();
@@ -74,6 +76,17 @@ TEST(KnownBugOfRestarts, WithoutTheStoreAMatcherGetsNoLeaseFromHalfOfTheCoordina
       { at_s = 4, for_s = 5, do = "kill", role = "router" })"));
   trial.Finish();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(9700ms), 0), "Unanswered");
+}
+
+TEST(Restart, AMatcherThatIsSilentMayHaveFedTheHost) {
+  Trial trial(AllHostsRestart(300, 2));
+  trial.run().RunUntil(4s);
+  trial.engine().Pause(trial.Find(Kind::kMatcher, 1));
+  // A read would settle it.
+  for (const int index : {0, 1}) trial.engine().Kill(trial.Find(Kind::kCoordinator, index));
+  trial.run().RunUntil(5300ms);
+  EXPECT_FALSE(trial.Serving(trial.Find(Kind::kHost)));
+  trial.run().Finish();
 }
 
 TEST(Restart, ARegionsBudgetMovesThoughItsCoordinatorsFailWithItsHosts) {

@@ -54,6 +54,12 @@ double Trial::Metric(Kind kind, std::string_view name, std::string_view label) {
   return run_.fleet().Scrape(kind).Sum(name, label);
 }
 
+NodeId Trial::WorkingMatcher(int region) {
+  return std::ranges::max(run_.fleet().layout().Find(Kind::kMatcher, region), {}, [&](NodeId matcher) {
+    return run_.fleet().role(matcher) != nullptr ? Metric(matcher, "tariff_matcher_attached_hosts") : -1;
+  });
+}
+
 wire::FleetStatus Trial::Status() {
   const auto status = std::make_shared<wire::FleetStatus>();
   wire::AdminRequest request;

@@ -47,6 +47,9 @@ class Trial : private RunSink {
   bool Serving(NodeId node) { return run_.fleet().role(node)->Serving(); }
   double Metric(NodeId node, std::string_view name, std::string_view label = "");
   double Metric(Kind kind, std::string_view name, std::string_view label = "");
+  // The region's matcher with the most hosts.
+  NodeId WorkingMatcher(int region = kEast);
+  int WorkingCell() { return run_.fleet().layout().nodes[WorkingMatcher()].cell; }
   // Takes up to a second.
   wire::FleetStatus Status();
 

@@ -60,6 +60,7 @@ class Fleet {
   Instant start() const { return start_; }
   // As far as rows have been moved.
   const LeaseWatch::Peak& leased_peak() const { return leases_.peak(); }
+  double leased_lanes() const { return leases_.Lanes(engine_.now()); }
   RunSink& rows(MachineId machine) { return rows_[machine]; }
   // Null while the node is dead.
   Role* role(NodeId node) const { return engine_.machine(node).role(); }

@@ -44,6 +44,12 @@ void LeaseWatch::Settle() {
   }
 }
 
+double LeaseWatch::Lanes(Instant now) const {
+  double lanes = 0;
+  for (const auto& [id, host] : hosts_) lanes += host.settled.until > now ? host.settled.lanes : 0;
+  return lanes;
+}
+
 void LeaseWatch::Count(const Host& host, int sign) {
   const Lease& lease = host.settled;
   for (const std::optional<int> region : {std::optional(host.region), std::optional<int>()}) {

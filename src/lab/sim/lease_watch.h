@@ -31,6 +31,8 @@ class LeaseWatch {
   // Takes in what has happened since the last call. Only between the scheduler's runs.
   void Settle();
   const Peak& peak() const { return peak_; }
+  // The sum of the subleases that run then. Only just after Settle.
+  double Lanes(Instant now) const;
 
  private:
   struct Lease {

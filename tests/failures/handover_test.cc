@@ -1,0 +1,378 @@
+// A host restarts with other matchers as its contacts. Its version and its spend stay whole.
+#include "failures/cells.h"
+#include "failures/known.h"
+
+namespace tariff::lab {
+namespace {
+
+// Host 2 starts in the second of two cells.
+class Handover : public ::testing::Test {
+ protected:
+  void Begin(Duration duration, int rate = 100, uint64_t seed = 1) {
+    Scenario scenario = Script(duration, "cell_hosts = 2\nregions.east = { hosts = { gen2 = 4 }, rate = " +
+                                             std::to_string(rate) + " }");
+    scenario.seed = seed;
+    sim::Options options = WithFirstPolicy([](wire::Policy& policy) { policy.set_host_budget(0.3); });
+    options.parts.needs_cells = true;
+    options.parts.host = [this](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
+                                Ledger* ledger) {
+      if (config.number == kMoved && !matchers_.empty()) {
+        config.matchers = matchers_;
+        // They would lead it past matchers that are cut off.
+        config.coordinators.clear();
+      }
+      return MakeHost(std::move(config), network, ranker, lanes, ledger);
+    };
+    trial_.emplace(std::move(scenario), options);
+    trial_->Until(3s);
+  }
+  NodeId host() { return trial_->Find(Kind::kHost, kMoved); }
+  void ListIn(int cell) {
+    trial_->Edit([&](wire::Policy& policy) {
+      const uint32_t kept = cell == 0 ? 3 : 2;
+      FirstPool(policy, 0).set_count(kept);
+      FirstPool(policy, 1).set_first(kept);
+      FirstPool(policy, 1).set_count(4 - kept);
+    });
+  }
+  void RestartIn(int cell) {
+    matchers_ = trial_->run().fleet().layout().Addresses(trial_->cell(cell).matchers);
+    trial_->engine().Kill(host());
+    trial_->engine().Start(host());
+  }
+  std::vector<NodeId> FirstMatchers() { return {trial_->cell(0).matchers[0], trial_->cell(0).matchers[1]}; }
+  void ForgetAllAtTheRestore() {
+    down_ = FirstMatchers();
+    for (const int index : {0, 1}) down_.push_back(trial_->Find(Kind::kCoordinator, index));
+  }
+  // As a backup from another history has it: the host has only ever been in the first cell, or in none.
+  wire::State BackupWithoutAMove(uint32_t first_cells_hosts) {
+    wire::Policy policy = trial_->newest().policy();
+    FirstPool(policy, 0).set_count(first_cells_hosts);
+    FirstPool(policy, 1).set_first(3);
+    FirstPool(policy, 1).set_count(1);
+    wire::State backup = FirstState(policy);
+    backup.set_fleet(trial_->newest().fleet());
+    return backup;
+  }
+  void Wait(Duration length) { trial_->Until(trial_->run().now() + length); }
+  void CutOffSecondCellsRouters() {
+    trial_->Partition({});
+    const Cell& cell = trial_->cell(1);
+    std::set<sim::MachineId> away(cell.matchers.begin(), cell.matchers.end());
+    away.insert(trial_->Find(Kind::kGateway));
+    const Layout& layout = trial_->run().fleet().layout();
+    trial_->engine().paths().SetLoss([away, &layout](sim::MachineId from, sim::MachineId to) {
+      const auto is_cut = [&](sim::MachineId id) {
+        return id < layout.size() && layout.nodes[id].IsProcess() && layout.nodes[id].kind != Kind::kHost;
+      };
+      return is_cut(from) && is_cut(to) && away.contains(from) != away.contains(to) ? 1.0 : 0.0;
+    });
+  }
+
+  // The backup lists the host in the first cell, and the second is cut off with it.
+  void MoveAndRestoreBehindACut(const std::vector<NodeId>& restarted = {}) {
+    ListIn(0);
+    RestartIn(0);
+    Wait(3s);
+    const wire::State backup = trial_->newest();
+    ListIn(1);
+    RestartIn(1);
+    Wait(3s);
+    RestoreBehindACut(backup, restarted);
+  }
+  void RestoreBehindACut(const wire::State& backup, const std::vector<NodeId>& restarted = {}) {
+    CutOffSecondCellsRouters();
+    Wait(2s);
+    trial_->Kill(down_);
+    trial_->run().fleet().store().Restore(Snapshot::Make(RestoredState(backup, Version{1000})).value());
+    trial_->Start(down_);
+    Wait(1s);
+    trial_->Restart(restarted);
+    for (const int cell : {0, 1}) {
+      RestartIn(cell);
+      Wait(4s);
+    }
+    trial_->Partition({});
+    RestartIn(0);
+  }
+  double Reversions() {
+    trial_->Finish();
+    return trial_->Figure("host_version_reversions");
+  }
+
+  static constexpr uint32_t kMoved = 2;
+  std::vector<std::string> matchers_;
+  // These are down during a restore.
+  std::vector<NodeId> down_;
+  std::optional<Reshaping> trial_;
+};
+
+TEST_F(Handover, AHostThatReturnsToACellThatIsCutOffServesNoOlderVersion) {
+  Begin(20s);
+  CutOffSecondCellsRouters();
+  Wait(2s);
+  ListIn(0);
+  RestartIn(0);
+  Wait(4s);
+  ListIn(1);
+  RestartIn(1);
+  Wait(4s);
+  trial_->Partition({});
+  trial_->Finish();
+  EXPECT_EQ(trial_->Figure("host_version_reversions"), 0);
+  EXPECT_GT(trial_->Answers(host(), 17s, 20s), 0);
+}
+
+TEST_F(Handover, AHostThatARestoreMovesBackServesNoOlderVersionInTheCellThatMissedIt) {
+  Begin(30s, 400);
+  MoveAndRestoreBehindACut();
+  EXPECT_EQ(Reversions(), 0);
+  EXPECT_GT(trial_->Answers(host(), 27s, 30s), 0);
+}
+
+TEST_F(Handover, AHostThatARestoreMovesBackToRestartedMatchersServesNoOlderVersion) {
+  Begin(30s, 400);
+  MoveAndRestoreBehindACut(FirstMatchers());
+  EXPECT_EQ(Reversions(), 0);
+  EXPECT_GT(trial_->Answers(host(), 27s, 30s), 0);
+}
+
+TEST_F(Handover, OneCoordinatorThatOutlivesARestoreRecallsAMoveForGood) {
+  for (const int survivor : {0, 1}) {
+    matchers_.clear();
+    Begin(30s, 400);
+    down_ = FirstMatchers();
+    down_.push_back(trial_->Find(Kind::kCoordinator, 1 - survivor));
+    MoveAndRestoreBehindACut({trial_->Find(Kind::kCoordinator, survivor)});
+    EXPECT_EQ(Reversions(), 0) << survivor;
+    EXPECT_GT(trial_->Answers(trial_->Find(Kind::kHost, 0), 16s, 18s), 0) << "the cell's own hosts serve";
+  }
+}
+
+TEST_F(Handover, AHostThatWasAddedBetweenTwoRestoresWaitsForNoOtherCell) {
+  Begin(20s, 400);
+  const auto restore = [&](uint64_t version) {
+    trial_->run().fleet().store().Restore(
+        Snapshot::Make(RestoredState(trial_->newest(), Version{version})).value());
+    Wait(3s);
+  };
+  const auto list_from = [&](uint32_t first) {
+    trial_->Edit([&](wire::Policy& policy) {
+      FirstPool(policy, 1).set_first(first);
+      FirstPool(policy, 1).set_count(4 - first);
+    });
+    Wait(2s);
+  };
+  list_from(3);
+  trial_->engine().Kill(trial_->cell(0).matchers[1]);
+  restore(1000);
+  list_from(2);
+  restore(2000);
+  RestartIn(1);
+  Wait(2s);
+  EXPECT_TRUE(trial_->Serving(host()));
+}
+
+TEST_F(Handover, AHostThatARestoreMovesBackServesNoOlderVersionThoughAllWhoKnewHaveRestarted) {
+  Begin(30s, 400);
+  ForgetAllAtTheRestore();
+  MoveAndRestoreBehindACut();
+  EXPECT_EQ(Reversions(), 0);
+  EXPECT_GT(trial_->Answers(trial_->Find(Kind::kHost, 0), 16s, 18s), 0) << "the cell's own hosts serve";
+  EXPECT_GT(trial_->Answers(host(), 27s, 30s), 0);
+}
+
+TEST_F(Handover, NorDoesOneWhoseFirstMoveCameAfterTheBackup) {
+  Begin(30s, 400);
+  const wire::State backup = BackupWithoutAMove(3);
+  for (const int cell : {0, 1}) {
+    ListIn(cell);
+    RestartIn(cell);
+    Wait(3s);
+  }
+  ForgetAllAtTheRestore();
+  RestoreBehindACut(backup);
+  EXPECT_EQ(Reversions(), 0);
+  EXPECT_GT(trial_->Answers(host(), 14s, 16s), 0);
+}
+
+// A vow binds a host's successor only if that has the same contacts. These hosts restart with others, and
+// again with the first ones while that vow still runs.
+using KnownBugOfHandovers = Handover;
+
+TEST_F(KnownBugOfHandovers, NorDoesOneThatIsAddedAgainAfterSuchARestore) {
+  Begin(30s, 400);
+  ForgetAllAtTheRestore();
+  CutOffSecondCellsRouters();
+  trial_->Kill(down_);
+  trial_->run().fleet().store().Restore(
+      Snapshot::Make(RestoredState(BackupWithoutAMove(2), Version{1000})).value());
+  trial_->Start(down_);
+  Wait(4s);
+  ListIn(0);
+  for (const int cell : {0, 1}) {
+    RestartIn(cell);
+    Wait(4s);
+  }
+  trial_->Partition({});
+  RestartIn(0);
+  KNOWN_TO_FAIL(EXPECT_EQ(Reversions(), 0));
+  EXPECT_GT(trial_->Answers(host(), 27s, 30s), 0);
+}
+
+TEST_F(Handover, NotEvenAMovedHostNeedsAReadToRestart) {
+  Begin(20s, 400);
+  ListIn(0);
+  RestartIn(0);
+  Wait(3s);
+  const std::vector<NodeId> coordinators = trial_->All(Kind::kCoordinator);
+  trial_->Kill(coordinators);
+  const NodeId unmoved = trial_->Find(Kind::kHost, 0);
+  trial_->Restart({unmoved, host()});
+  Wait(3s);
+  EXPECT_TRUE(trial_->Serving(unmoved));
+  EXPECT_TRUE(trial_->Serving(host()));
+  trial_->Start(coordinators);
+  Wait(3s);
+  EXPECT_TRUE(trial_->Serving(host()));
+  EXPECT_EQ(Reversions(), 0);
+}
+
+// An earlier restore gave up the history of this backup, and each history then added the host to another
+// cell.
+TEST_F(Handover, AHostThatTwoHistoriesAddedToTwoCellsServesNoOlderVersion) {
+  Begin(30s, 400);
+  ForgetAllAtTheRestore();
+  RestoreBehindACut(BackupWithoutAMove(3));
+  EXPECT_EQ(Reversions(), 0);
+}
+
+TEST_F(Handover, AMovedHostServesWhileHalfOfTheCoordinatorsAreDown) {
+  Begin(12s, 400);
+  trial_->engine().Kill(trial_->Find(Kind::kCoordinator, 1));
+  Wait(3s);
+  ListIn(0);
+  RestartIn(0);
+  Wait(3s);
+  EXPECT_TRUE(trial_->Serving(host()));
+}
+
+// Both matchers agree to a move that one coordinator and the host never hear of, and restart among those.
+TEST_F(KnownBugOfHandovers, MatchersThatForgetAMoveOnAPartialReadLetNoRestartedHostServe) {
+  Begin(25s, 400);
+  std::set<sim::MachineId> island = {trial_->Find(Kind::kCoordinator, 1), trial_->Find(Kind::kGateway),
+                                     host()};
+  trial_->Partition(island);
+  Wait(3s);
+  ListIn(0);
+  Wait(3s);
+  for (const NodeId matcher : trial_->cell(1).matchers) {
+    trial_->engine().Kill(matcher);
+    island.insert(matcher);
+  }
+  trial_->Partition(island);
+  trial_->Start(trial_->cell(1).matchers);
+  Wait(3s);
+  ASSERT_TRUE(trial_->Serving(trial_->cell(1).matchers[0]));
+  for (const int cell : {0, 1}) {
+    trial_->engine().Kill(host());
+    cell == 0 ? void(island.erase(host())) : void(island.insert(host()));
+    trial_->Partition(island);
+    RestartIn(cell);
+    Wait(3s);
+    KNOWN_TO_FAIL_IF(cell == 1, EXPECT_EQ(trial_->Serving(host()), cell == 0));
+  }
+  trial_->Finish();
+  KNOWN_TO_FAIL(EXPECT_EQ(trial_->Figure("host_version_reversions"), 0));
+}
+
+TEST_F(Handover, AMovedHostSoonServes) {
+  Begin(30s, 400);
+  for (int turn = 0; turn < 8; ++turn) {
+    ListIn(turn % 2);
+    RestartIn(turn % 2);
+    Wait(2500ms);
+    EXPECT_TRUE(trial_->Serving(host())) << turn;
+    Wait(turn * 30ms);
+  }
+  trial_->Finish();
+  EXPECT_EQ(trial_->Figure("host_version_reversions"), 0);
+}
+
+TEST_F(Handover, AMovedHostWaitsUntilItsPredecessorsWorkIsPaidFor) {
+  Begin(5s, 400);
+  ListIn(0);
+  RestartIn(0);
+  for (int step = 0; step < 30; ++step) {
+    Wait(10ms);
+    ASSERT_FALSE(trial_->Serving(host())) << step;
+  }
+}
+
+TEST_F(Handover, AHostThatIsListedAgainAtOnceWaitsToo) {
+  Begin(5s, 400);
+  ListIn(0);
+  ListIn(1);
+  RestartIn(1);
+  while (trial_->run().now() < 3350ms) {
+    Wait(10ms);
+    ASSERT_FALSE(trial_->Serving(host()));
+  }
+}
+
+TEST_F(Handover, TheHostsOfADeadCellServeInAnother) {
+  Begin(12s);
+  trial_->Kill(trial_->cell(1).matchers);
+  trial_->Edit([](wire::Policy& policy) {
+    policy.mutable_cells()->RemoveLast();
+    FirstPool(policy, 0).set_count(4);
+  });
+  RestartIn(0);
+  trial_->run().Finish();
+  EXPECT_GT(trial_->Answers(host(), 6s, 7s), 0);
+}
+
+TEST_F(Handover, HostsComeBackFromACellThatNeverStarted) {
+  Begin(12s);
+  const wire::Policy first = trial_->newest().policy();
+  trial_->Edit([](wire::Policy& policy) {
+    wire::Policy::Cell& cell = *policy.mutable_cells(1);
+    cell.set_name("unborn");
+    cell.set_matchers(0, "nowhere:1");
+    cell.set_matchers(1, "nowhere:2");
+    FirstPool(policy, 1).set_count(3);
+  });
+  Wait(3s);
+  trial_->Edit([&](wire::Policy& policy) { policy = first; });
+  RestartIn(1);
+  trial_->run().Finish();
+  EXPECT_GT(trial_->Answers(host(), 9s, 12s), 0);
+}
+
+TEST_F(Handover, ACellsConfirmationOutlastsThatCellAndEveryCoordinator) {
+  Begin(28s);
+  trial_->Edit([](wire::Policy& policy) {
+    wire::Policy::Cell& cell = *policy.mutable_cells(1);
+    cell.set_name("late");
+    cell.set_matchers(0, "nowhere:1");
+    cell.set_matchers(1, "nowhere:2");
+  });
+  Wait(13s);
+  trial_->KillCell(1);
+  trial_->Restart(trial_->All(Kind::kCoordinator));
+  Wait(7s);
+  EXPECT_TRUE(trial_->Status().in_force());
+}
+
+TEST_F(Handover, ARemovedCellThatRunsSoonConfirmsThat) {
+  Begin(18s);
+  trial_->Edit([](wire::Policy& policy) { policy.mutable_cells()->RemoveLast(); });
+  Wait(3s);
+  EXPECT_EQ(trial_->Status().laggard_count(), 0);
+  Wait(10s);
+  EXPECT_EQ(trial_->Status().laggard_count(), 0);
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -1,6 +1,5 @@
 #include "tariff/budget/census.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -9,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "tariff/budget/fence.h"
 #include "tariff/economy/random.h"
 #include "tariff/policy/census_rows.h"
 #include "tariff/policy/floors.h"
@@ -230,15 +230,45 @@ TEST(Census, RestartedHostsOfTheLastReleaseDoNotStandForSilentOnes) {
   EXPECT_GE(region.Counted(), 4);
 }
 
-TEST(KnownBugOfTheCensus, HostsThatLaterJoinAMatcherWhichWasCutOffAndReplacedAreMissed) {
-  Region region;
-  region.nodes()[1].presence = kSilent;
-  region.Start(0);
-  region.Run(11s);
-  region.nodes()[4].presence = kSilent;
-  region.SetCap(5);
-  region.Run(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(region.Counted(), region.TrueLanes()), "Counted");
+// From a matcher that last reached the coordinators at `heard_at`.
+wire::Beat BeatAt(Duration now, Duration heard_at) {
+  wire::Beat beat;
+  beat.set_echo_us(Stamp(Time(now)));
+  beat.set_unheard_us((now - heard_at).count());
+  return beat;
+}
+
+TEST(Census, CountsEveryReplacedHostAndMatcherThatTheFenceLetsMeet) {
+  for (const bool matcher_first : {true, false}) {
+    for (Duration gap = 0s; gap < 15s; gap += 1s) {
+      Region region;
+      for (const bool matcher : {matcher_first, !matcher_first}) {
+        region.nodes()[matcher ? 1 : 4].presence = kSilent;
+        region.Start(matcher ? 0 : 4);
+        region.Run(matcher == matcher_first ? gap : 1h);
+      }
+      region.SetCap(5);
+      region.Run(1s);
+      const Duration host_at = matcher_first ? gap : 0s;
+      Fence fence;
+      fence.OnOwnMatcher(BeatAt(host_at, host_at));
+      const bool meet = fence.Allows(BeatAt(20s, gap - host_at));
+      EXPECT_GE(region.Counted(), meet ? region.TrueLanes() : 0) << Seconds(gap);
+      EXPECT_TRUE(meet || gap >= Fence::kTogether);
+    }
+  }
+}
+
+TEST(Fence, KeepsAHostWithItsMatchersThroughADayWithoutCoordinatorsThoughClocksDrift) {
+  for (const double rate : {0.999, 1.001}) {
+    Fence fence;
+    fence.OnOwnMatcher(BeatAt(0s, 0s));
+    for (Duration now = 1s; now < 24h; now += 1min) {
+      const wire::Beat beat = BeatAt(now, now - FromSeconds(rate * Seconds(now)));
+      ASSERT_TRUE(fence.Allows(beat));
+      fence.OnOwnMatcher(beat);
+    }
+  }
 }
 
 }  // namespace

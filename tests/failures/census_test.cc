@@ -18,13 +18,6 @@ PolicyEdit CapAt(double lanes) {
   return [lanes](wire::Policy& policy) { policy.set_fleet_budget_lanes(lanes); };
 }
 
-std::vector<NodeId> All(Reshaping& trial, Kind kind) { return trial.run().fleet().layout().Find(kind); }
-
-void Restart(Reshaping& trial, const std::vector<NodeId>& nodes) {
-  for (const NodeId node : nodes) trial.engine().Kill(node);
-  for (const NodeId node : nodes) trial.engine().Start(node);
-}
-
 NodeId Standby(Reshaping& trial) {
   return trial.Find(Kind::kMatcher,
                     trial.Metric(trial.Find(Kind::kMatcher), "tariff_matcher_attached_hosts") > 0 ? 1 : 0);
@@ -32,7 +25,7 @@ NodeId Standby(Reshaping& trial) {
 
 TEST(UnconfirmedCut, IsMadeUpForAndNotInForceThoughItsHostsMovedToAStandbyUnseen) {
   Reshaping trial(Script(16s, "regions.east = { hosts = { gen2 = 8 }, rate = 500 }"));
-  const std::vector<NodeId> hosts = All(trial, Kind::kHost);
+  const std::vector<NodeId> hosts = trial.All(Kind::kHost);
   trial.Until(3s);
   trial.Partition({hosts[0], hosts[1], hosts[2], Standby(trial), trial.Find(Kind::kGateway)});
   trial.Until(8s);
@@ -50,7 +43,7 @@ TEST(UnconfirmedCut, OfACapIsMadeUpForByCoordinatorsThatHaveRestarted) {
   trial.CutOffCell(kWest);
   trial.Edit(CapAt(3.5));
   trial.Until(13s);
-  Restart(trial, All(trial, Kind::kCoordinator));
+  trial.Restart(trial.All(Kind::kCoordinator));
   trial.run().Finish();
   EXPECT_LE(trial.MostLanes(13s, 24s), 1.05 * 3.5);
 }
@@ -73,7 +66,7 @@ TEST(UnconfirmedCut, ThatNoMatcherHeardOfAtFirstHasFloorsAndIsMadeUpFor) {
   trial.Until(3s);
   std::set<sim::MachineId> control;
   for (const Kind kind : {Kind::kCoordinator, Kind::kStore}) {
-    for (const NodeId node : All(trial, kind)) control.insert(node);
+    for (const NodeId node : trial.All(kind)) control.insert(node);
   }
   trial.Partition(control);
   trial.Until(8s);
@@ -92,12 +85,12 @@ TEST(UnconfirmedCut, IsMadeUpForIfMatchersRestartAcrossItAndAgainAmongHostsThatM
   std::set<sim::MachineId> island(west.hosts.begin(), west.hosts.end());
   island.insert(trial.Find(Kind::kGateway, 0, kWest));
   trial.Partition(island);
-  Restart(trial, west.matchers);
+  trial.Restart(west.matchers);
   trial.Until(6s);
   trial.Edit(CapAt(5));
   trial.Until(8500ms);
   trial.CutOffCell(kWest);
-  Restart(trial, west.matchers);
+  trial.Restart(west.matchers);
   trial.run().Finish();
   EXPECT_LE(trial.MostLanes(13s, 18s), 1.05 * 5);
 }
@@ -109,7 +102,7 @@ TEST(UnconfirmedCut, IsMadeUpForThoughNoPlannerOutlivesIt) {
   trial.Until(3s);
   trial.CutOffCell(kWest);
   trial.Until(8s);
-  std::vector<NodeId> coordinators = All(trial, Kind::kCoordinator);
+  std::vector<NodeId> coordinators = trial.All(Kind::kCoordinator);
   const auto planner = std::ranges::find(coordinators, trial.newest().plan().planner(), [&](NodeId node) {
     return trial.run().fleet().layout().nodes[node].name;
   });
@@ -157,7 +150,7 @@ TEST(UnconfirmedCut, AfterARestoreASilentRegionCountsForMoreHostsThanItExpects) 
   trial.Until(8s);
   trial.CutOffCell(kWest);
   trial.Until(10s);
-  std::vector<NodeId> others = All(trial, Kind::kCoordinator);
+  std::vector<NodeId> others = trial.All(Kind::kCoordinator);
   others.insert(others.end(), trial.cell(kEast).matchers.begin(), trial.cell(kEast).matchers.end());
   others.insert(others.end(), {trial.Find(Kind::kGateway, 0), trial.Find(Kind::kGateway, 1),
                                trial.Find(Kind::kGateway, 1, kWest)});
@@ -174,22 +167,28 @@ TEST(UnconfirmedCut, AfterARestoreASilentRegionCountsForMoreHostsThanItExpects) 
 // other routers and the coordinators restart.
 class RestoreBesideAnIsland : public Reshaping {
  public:
-  RestoreBesideAnIsland(int expected, double cap)
+  RestoreBesideAnIsland(int expected, double cap, bool names_matchers = false)
       : Reshaping(
             Script(28s, absl::StrFormat(
                             "regions.east = { hosts = { gen2 = 8 }, expected = { gen2 = %d }, rate = 600 }",
                             expected)),
             WithFirstPolicy(CapAt(cap))) {
-    const std::vector<NodeId> hosts = All(*this, Kind::kHost);
+    const std::vector<NodeId> hosts = All(Kind::kHost);
     Until(8s);
     const NodeId standby = Standby(*this);
     const NodeId feeder = Find(Kind::kMatcher, standby == Find(Kind::kMatcher) ? 1 : 0);
     Partition({hosts[0], hosts[1], hosts[2], hosts[3], feeder, Find(Kind::kGateway)});
     Until(10s);
-    std::vector<NodeId> others = All(*this, Kind::kCoordinator);
+    std::vector<NodeId> others = All(Kind::kCoordinator);
     others.insert(others.end(), {standby, Find(Kind::kGateway, 1)});
     for (const NodeId node : others) engine().Kill(node);
-    Restore(run().fleet().store().versions().front()->state(), Version{1000});
+    wire::State backup = run().fleet().store().versions().front()->state();
+    if (names_matchers) {
+      wire::Census& row = *backup.mutable_census(0) = newest().census(0);
+      row.set_lanes(expected);
+      row.set_most_lanes(expected);
+    }
+    Restore(backup, Version{1000});
     for (const NodeId node : others) engine().Start(node);
   }
 };
@@ -202,7 +201,40 @@ TEST(UnconfirmedCut, DoesNotShrinkWhatARestoreLeftInDoubt) {
   EXPECT_LE(trial.MostLanes(24s, 28s), 1.05 * 4.4);
 }
 
-TEST(KnownBugOfTheCensus, HostsThatABackupNeitherCountsNorExpectsAreMissedIfTheirRegionIsHeard) {
+TEST(UnconfirmedCut, AfterARestoreASilentMatcherCountsForHostsThatTheBackupLacks) {
+  RestoreBesideAnIsland trial(/*expected=*/4, /*cap=*/4, /*names_matchers=*/true);
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(24s, 28s), 1.05 * 4);
+}
+
+TEST(UnconfirmedChange, IsNotInForceWhileAMatcherAndHostsAreSilentThatNoCoordinatorRecalls) {
+  Reshaping trial(Script(14s, kOneRegion),
+                  WithFirstPolicy([](wire::Policy& policy) { policy.mutable_regions(0)->set_gateways(1); }));
+  trial.Until(3s);
+  trial.Partition({trial.WorkingMatcher(), trial.Find(Kind::kGateway, 1), trial.Find(Kind::kHost)});
+  trial.Until(6s);
+  trial.Restart(trial.All(Kind::kCoordinator));
+  trial.Until(10s);
+  trial.Edit([](wire::Policy& policy) { policy.set_sample_share(0); });
+  trial.Until(12s);
+  EXPECT_FALSE(trial.Status().in_force());
+}
+
+TEST(UnconfirmedCut, CostsNothingForNodesThatStoppedInOrderWhileNoPlannerRan) {
+  Reshaping trial(Script(20s, kOneRegion, R"({ at_s = 3, for_s = 9, do = "kill", role = "store" })"));
+  trial.Until(3s);
+  for (const NodeId node : trial.All(Kind::kCoordinator)) {
+    if (trial.run().fleet().Leads(node)) trial.Restart({node});
+  }
+  trial.Stop({trial.WorkingMatcher(), trial.Find(Kind::kHost, 0), trial.Find(Kind::kHost, 1)});
+  trial.Until(16s);
+  trial.Edit(CapAt(3));
+  trial.Until(18s);
+  EXPECT_TRUE(trial.Status().in_force());
+}
+
+// No design can count them: see journal/census.md.
+TEST(KnownBugOfTheCensus, HostsAreMissedIfABackupKnowsNeitherThemNorTheirMatcher) {
   RestoreBesideAnIsland trial(/*expected=*/4, /*cap=*/4);
   trial.run().Finish();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(trial.MostLanes(24s, 28s), 1.05 * 4), "MostLanes");

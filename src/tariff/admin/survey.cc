@@ -172,6 +172,8 @@ class Surveyor {
       if (row.cut() != 0 && !IsFresh(heard))
         region.in_force = std::min(region.in_force,
                                    std::max(row.cut() - 1, heard != nullptr ? heard->report->version() : 0));
+      // Nor does this coordinator know the gateways that went with it, which may have been replaced.
+      if (heard == nullptr) region.in_force = std::min(region.in_force, row.reached());
     }
   }
 

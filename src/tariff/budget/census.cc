@@ -134,8 +134,10 @@ double Census::DoubtedLanes() const {
   if (!basis_.doubted_lanes) return 0;
   if (!heard()) return HUGE_VAL;
   // Where no host has outlived the restore, new ones are taken for the old ones, restarted.
-  return static_cast<double>(first_joined_ < basis_.restore ? SilentLanes()
-                                                            : Excess(*basis_.doubted_lanes, heard_lanes_));
+  if (first_joined_ >= basis_.restore)
+    return static_cast<double>(Excess(*basis_.doubted_lanes, heard_lanes_));
+  // Any number of hosts may have joined a silent matcher since the backup.
+  return MissesMatchers() ? HUGE_VAL : static_cast<double>(SilentLanes());
 }
 
 Census::News Census::Update(Version next, wire::Census& row) const {
@@ -150,6 +152,7 @@ Census::News Census::Update(Version next, wire::Census& row) const {
   row.set_lanes(lanes_);
   row.set_most_matchers(most_matchers_);
   row.set_most_lanes(most_lanes_);
+  row.set_reached(std::max(row.reached(), Number(reached_)));
   if (confirmed_ >= basis_.change) row.clear_cut();
   if (all_listed_ && DoubtedLanes() == 0) row.clear_doubted_lanes();
   if (Number(last_joined_) < row.version() && row.SerializeAsString() == before.SerializeAsString())

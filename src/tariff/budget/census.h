@@ -56,7 +56,7 @@ class Census {
 
   // The lanes of the hosts that may be working without the last change.
   uint64_t UnconfirmedLanes() const;
-  // The same after a restore that left the census in doubt. Infinite if no matcher of the region is heard.
+  // The same after a restore that left the census in doubt. Infinite if a matcher of the region is silent.
   double DoubtedLanes() const;
   uint64_t heard_lanes() const { return heard_lanes_; }
   bool MissesMatchers() const { return heard_matchers_ < matchers_.size(); }

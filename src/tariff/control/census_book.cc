@@ -72,8 +72,9 @@ void CensusBook::Inform(Time now, std::map<std::string, budget::Giver>& givers) 
     const double doubted = region.census.DoubtedLanes() * row.host_budget();
     const std::map<std::string, double> loosest = {{name, row.region_cap()}, {"", row.fleet_cap()}};
     for (const auto& [scope, cap] : loosest) {
-      if (const auto giver = givers.find(scope); lanes > 0 && giver != givers.end() && std::isfinite(cap))
-        lanes = std::min(lanes, giver->second.SilentShare(now, name) * cap);
+      if (lanes <= 0 || std::isinf(cap)) continue;
+      const auto giver = givers.find(scope);
+      lanes = std::min(lanes, (giver != givers.end() ? giver->second.SilentShare(now, name) : 1) * cap);
     }
     for (const auto& [scope, cap] : loosest) {
       if (const auto giver = givers.find(scope); giver != givers.end())

@@ -14,11 +14,17 @@ namespace {
 
 constexpr size_t kMostMatchers = 1 << 16;
 constexpr size_t kMostHosts = 1 << 20;
+constexpr size_t kMostArrivals = 1 << 12;
 // After this much silence a matcher's clock may have restarted with it.
 constexpr Duration kClockTrusted = std::chrono::seconds(1);
 
 bool Counts(const wire::Census& row, const std::string& matcher) {
   return std::ranges::binary_search(row.matchers(), matcher, {}, &wire::Census::Matcher::name);
+}
+
+std::string HardwareOf(const std::string& host) {
+  const size_t hardware = host.find('/') + 1;
+  return host.substr(hardware, host.find('/', hardware) - hardware);
 }
 
 // A census that was stored since its last report does not count it.
@@ -43,9 +49,21 @@ bool MatcherBook::Add(Time now, const wire::CellReport& report) {
   matcher.report.clear_hosts();
   matcher.at = now;
   matcher.taken = 0;
+  std::erase_if(matcher.arrivals, [&](const auto& arrival) { return now > arrival.second.at + kFresh; });
   NoteProcesses(report, matcher);
   NoteHosts(report, matcher);
   return true;
+}
+
+bool MatcherBook::AddArrivals(Time now, const wire::CellReport& report) {
+  const auto matcher = matchers_.find(report.matcher());
+  if (matcher == matchers_.end()) return false;
+  std::map<uint64_t, Arrival>& arrivals = matcher->second.arrivals;
+  const size_t known = arrivals.size();
+  for (const wire::HostReport& host : report.hosts()) {
+    if (arrivals.size() < kMostArrivals) arrivals.try_emplace(host.process(), Arrival{host, now});
+  }
+  return arrivals.size() > known;
 }
 
 void MatcherBook::NoteProcesses(const wire::CellReport& report, Matcher& matcher) {
@@ -60,8 +78,7 @@ void MatcherBook::NoteProcesses(const wire::CellReport& report, Matcher& matcher
     if (host.process() == 0 &&
         (host.state() == wire::HostReport::SILENT || host.state() == wire::HostReport::AHEAD))
       continue;
-    const size_t hardware = name.find('/') + 1;
-    processes[name.substr(hardware, name.find('/', hardware) - hardware)].push_back(
+    processes[HardwareOf(name)].push_back(
         {.process = process, .first_version = Version{host.first_version()}});
   }
   if (report.all_hosts()) matcher.processes = std::move(processes);
@@ -100,10 +117,13 @@ void MatcherBook::Prune(Time now, const Snapshot& snapshot) {
     auto& [name, matcher] = *it;
     const bool behind = matcher.report.version() < snapshot.state().change().version();
     matcher.behind_since = behind ? std::min(matcher.behind_since, now) : kNever;
-    // The census goes on counting it.
-    const bool gone = now - matcher.at >= kReportLife &&
-                      (matcher.report.leaving() || matcher.taken >= matcher.LiveHosts() ||
-                       IsDropped(FindCensus(snapshot.state(), matcher.report.region()), matcher.report));
+    const wire::Census* row = FindCensus(snapshot.state(), matcher.report.region());
+    // The next planner must learn that it has left, if this one has not stored that.
+    const bool awaited = matcher.report.leaving() && row != nullptr && Counts(*row, name);
+    // Otherwise the census goes on counting it.
+    const bool gone =
+        !awaited && now - matcher.at >= kReportLife &&
+        (matcher.report.leaving() || matcher.taken >= matcher.LiveHosts() || IsDropped(row, matcher.report));
     if (!gone && now - matcher.at < budget::kFloorTerm) {
       ++it;
       continue;
@@ -158,6 +178,10 @@ budget::Attendance MatcherBook::Attendance(Time now, const Snapshot& snapshot,
                                                     : kSilent,
                                    Version{oldest}, lanes});
     for (const uint64_t process : report.left_hosts()) attendance.hosts.push_back({process, kLeft});
+    for (const auto& [process, arrival] : matcher.arrivals) {
+      attendance.hosts.push_back({process, kSilent, Version{arrival.host.first_version()},
+                                  lanes_of(HardwareOf(arrival.host.name()))});
+    }
     if (!matcher.processes) {
       attendance.unlisted_lanes += heard ? lanes : 0;
       continue;
@@ -174,7 +198,10 @@ budget::Attendance MatcherBook::Attendance(Time now, const Snapshot& snapshot,
 }
 
 void MatcherBook::Fill(Time now, FleetView& view) const {
-  for (const auto& [name, matcher] : matchers_) view.matchers.push_back({&matcher.report, now - matcher.at});
+  for (const auto& [name, matcher] : matchers_) {
+    if (!matcher.report.leaving() || now - matcher.at < kReportLife)
+      view.matchers.push_back({&matcher.report, now - matcher.at});
+  }
   for (const auto& [name, host] : hosts_)
     view.hosts.push_back({&host.report, &matchers_.at(host.matcher).report});
 }

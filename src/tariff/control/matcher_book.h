@@ -19,6 +19,8 @@ class MatcherBook {
 
   // Returns false for a copy of a report that it has, or an older one.
   bool Add(Time now, const wire::CellReport& report);
+  // Likewise, for hosts that have asked the matcher for their first read.
+  bool AddArrivals(Time now, const wire::CellReport& report);
   void Prune(Time now, const Snapshot& snapshot);
 
   // The reports that stand for the fleet's hosts and demand now.
@@ -33,6 +35,10 @@ class MatcherBook {
   void Fill(Time now, FleetView& view) const;
 
  private:
+  struct Arrival {
+    wire::HostReport host;
+    Time at;
+  };
   struct Matcher {
     // Without its hosts.
     wire::CellReport report;
@@ -47,6 +53,8 @@ class MatcherBook {
     std::optional<std::map<std::string, std::vector<budget::Attendance::Host>>> processes;
     // Those that its last report calls silent.
     std::set<uint64_t> silent;
+    // By process. They count as silent hosts, until a later report has had the time to name them.
+    std::map<uint64_t, Arrival> arrivals;
     // When it first reported a version without the last change, or kNever if it has that.
     Time behind_since = kNever;
 

@@ -16,6 +16,7 @@ void ReportBook::NoteReport(Time now) {
 }
 
 bool ReportBook::Add(Time now, const wire::CellReport& report) {
+  if (report.arrivals()) return matchers_.AddArrivals(now, report);
   NoteReport(now);
   if (report.matcher().empty() || report.period_us() <= 0 || !matchers_.Add(now, report)) return false;
   pools_.Add(now, report);

@@ -354,6 +354,8 @@ TEST_F(Handover, ACellsConfirmationOutlastsThatCellAndEveryCoordinator) {
   Begin(28s);
   trial_->Edit([](wire::Policy& policy) {
     wire::Policy::Cell& cell = *policy.mutable_cells(1);
+    // Only a cut needs a confirmation.
+    policy.set_host_budget(0.29);
     cell.set_name("late");
     cell.set_matchers(0, "nowhere:1");
     cell.set_matchers(1, "nowhere:2");

@@ -17,10 +17,26 @@ Independent, model-run checks found [eight ways](bugs/silent-hosts-were-forgotte
 **A wrong guess.** We first stored each change of the census within half a second. Hosts that restart then cost five writes in `DividedBudget.HostsThatComeAndGoCauseNoWriteToTheStore`, which allows none.
 The census now goes with the next plan. It forces a version only after 2 s, and only if the stored row would otherwise be wrong about who may spend.
 
-**What is still missed.** The model has neither replacements nor delays, so it shows none of these.
+## Three gaps
 
-- A node that was cut off, and replaced, is dropped unless one of the other kind fell silent within 10 s of it. If a second partition later puts a matcher and hosts together on its side, they are not made up for.
-  So it is if a host moves to a silent matcher 10 s or more into a partial partition, and is then replaced.
-  To close this, hosts would have to refuse a matcher that the census has dropped, and matchers such a host.
-- Hosts that are cut off before any report has named them, which takes up to half a second. If all coordinators restart too, that is up to 3 s. This is by reading, and has no test.
-- After a restore that no node in reach outlives, hosts that the backup neither counts nor expects, if another part of their region is heard. No design can count those: the nodes in reach are as they would be without them.
+The model has neither replacements nor delays, so it showed none of these.
+
+**Replaced nodes could meet later.** A node that was cut off and replaced is dropped, unless one of the other kind fell silent within 10 s of it. A host now takes no work from a matcher
+that lost the coordinators over 7 s before or after it did. So the pairs that can work are among those that the census keeps.
+
+| option | why it lost |
+| --- | --- |
+| Count all silent hosts once any matcher has been dropped. | After one crashed pod, every crashed host would cost depth at each cut. It also misses a pair that have both been replaced. |
+| Hosts refuse a matcher that the stored census has dropped. | A host that is cut off before the drop never hears of it. |
+
+**New hosts served before any report named them.** A matcher now names a host to the coordinators ahead of that host's read. We rejected stopping a host whose matcher loses
+the coordinators within a second of its start: a new fleet would then serve nothing if its coordinators failed at once.
+
+**A backup lacks later hosts.** After a restore, a matcher that the census names and nobody hears now counts for the whole cap. So a backup need only know the matcher, as one of 0.3.0 needed to know the cell.
+
+## What is still missed
+
+- After a restore that no node in reach recalls, hosts that are cut off with a matcher, if the backup knows neither. No design can count those. The nodes in reach are as they would be in a fleet without them, which must get its whole cap.
+- Hosts that are cut off within 3 s of their start, if all coordinators restart too. To close this, no host could serve before a write to the store, and so none could start while the store is down.
+- A matcher or host that restarts behind the partition does not know when its side lost the coordinators, so the fence lets it pass. A host also passes in the second before its matcher notices the partition.
+  These and the last were found by reading, and have no test.

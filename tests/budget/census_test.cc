@@ -230,6 +230,18 @@ TEST(Census, RestartedHostsOfTheLastReleaseDoNotStandForSilentOnes) {
   EXPECT_GE(region.Counted(), 4);
 }
 
+TEST(Census, ARestoreLeavesNoDoubtAboutHostsThatHadBeenReplacedBeforeIt) {
+  wire::Census row;
+  row.set_version(100);
+  row.set_lanes(4);
+  row.set_most_lanes(2);
+  const Time now(1h);
+  Census census(now, row);
+  census.Take(now, {Version{100}, Version{100}, 2, 4},
+              {.matchers = {{"a"}}, .hosts = {{1, kHeard, Version{50}, 2}}});
+  EXPECT_EQ(census.DoubtedLanes(), 0);
+}
+
 // From a matcher that last reached the coordinators at `heard_at`.
 wire::Beat BeatAt(Duration now, Duration heard_at) {
   wire::Beat beat;

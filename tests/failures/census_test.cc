@@ -117,6 +117,55 @@ TEST(UnconfirmedCut, IsMadeUpForThoughNoPlannerOutlivesIt) {
   EXPECT_EQ(trial.Unanswered(8s), 0);
 }
 
+TEST(UnconfirmedCut, IsNotMissedByHostsThatLaterJoinAMatcherWhichWasCutOffAndReplaced) {
+  Reshaping trial(Script(28s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 8 }, rate = 500 }"));
+  const std::vector<NodeId>& spares = trial.cell(1 - trial.WorkingCell()).matchers;
+  trial.Stop(spares);
+  trial.Until(4s);
+  std::set<sim::MachineId> island = {trial.WorkingMatcher(), trial.Find(Kind::kGateway)};
+  const std::vector<NodeId>& hosts = trial.cell(trial.WorkingCell()).hosts;
+  trial.Partition(island);
+  trial.Until(7s);
+  trial.Start({spares[0]});
+  trial.Until(19s);
+  island.insert(hosts.begin(), hosts.end());
+  trial.Partition(island);
+  trial.Until(22s);
+  trial.Edit(CapAt(3));
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(25s, 28s), 1.05 * 3);
+}
+
+TEST(UnconfirmedCut, IsNotMissedByAMatcherThatRestartsInOrderAsItsZoneIsCutOff) {
+  Reshaping trial(Script(14s, "regions.east = { hosts = { gen2 = 8 }, rate = 300 }"));
+  const std::vector<NodeId> hosts = trial.All(Kind::kHost);
+  trial.Until(3s);
+  const NodeId matcher = trial.WorkingMatcher();
+  trial.Stop({matcher});
+  trial.Partition({hosts[0], hosts[1], hosts[2], hosts[3], hosts[4], matcher, trial.Find(Kind::kGateway)});
+  trial.Until(5s);
+  trial.Start({matcher});
+  trial.Until(8s);
+  trial.Edit(CapAt(5.5));
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(11s, 14s), 1.05 * 5.5);
+}
+
+TEST(UnconfirmedCut, IsMadeUpForThoughItsHostsWereCutOffAsSoonAsTheyServed) {
+  Reshaping trial(TwoRegions(14s));
+  const std::vector<NodeId> late(trial.cell(kWest).hosts.begin() + 1, trial.cell(kWest).hosts.end());
+  trial.Stop(late);
+  trial.Until(5s);
+  trial.Start(late);
+  trial.Until(5s + 60ms);
+  trial.CutOffCell(kWest);
+  trial.Until(8s);
+  for (const NodeId host : late) ASSERT_TRUE(trial.Serving(host));
+  trial.Edit(CapAt(5));
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(11s, 14s), 1.05 * 5);
+}
+
 TEST(UnconfirmedCut, CostsNothingForDeadHostsWhoseMatchersHaveIt) {
   Reshaping trial(TwoRegions(10s));
   trial.Until(3s);

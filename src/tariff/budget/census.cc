@@ -35,7 +35,7 @@ void Census::Note(Time now, const Attendance::Matcher& matcher) {
 
 void Census::Note(Time now, const Attendance::Host& host) {
   const auto [known, added] = hosts_.try_emplace(host.process, Node{host.lanes, now});
-  if (host.presence == kHeard) known->second = {host.lanes, now, true};
+  if (host.presence == kHeard) known->second = {host.lanes, now, true, host.first_version};
   // A host of 0.4.0 does not say when it began, so it stands for none of the stored ones.
   if (added && host.first_version != Version{} && host.first_version < stored_in_)
     unnamed_.lanes = Excess(unnamed_.lanes, host.lanes);
@@ -137,7 +137,13 @@ double Census::DoubtedLanes() const {
   if (first_joined_ >= basis_.restore)
     return static_cast<double>(Excess(*basis_.doubted_lanes, heard_lanes_));
   // Any number of hosts may have joined a silent matcher since the backup.
-  return MissesMatchers() ? HUGE_VAL : static_cast<double>(SilentLanes());
+  if (MissesMatchers()) return HUGE_VAL;
+  uint64_t survivors = 0;
+  for (const auto& [process, host] : hosts_)
+    survivors += host.heard && host.joined < basis_.restore ? host.lanes : 0;
+  // Any other silent ones had been replaced before the restore.
+  return static_cast<double>(
+      std::min(SilentLanes(), Excess(std::max(most_lanes_, basis_.expected_lanes), survivors)));
 }
 
 Census::News Census::Update(Version next, wire::Census& row) const {

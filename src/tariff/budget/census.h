@@ -70,6 +70,7 @@ class Census {
     uint64_t lanes = 0;
     Time heard_at;
     bool heard = false;
+    Version joined{};
   };
 
   void Note(Time now, const Attendance::Matcher& matcher);

@@ -4,6 +4,7 @@
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
+#include "tariff/budget/fence.h"
 #include "tariff/economy/estimate.h"
 #include "tariff/economy/forced_depth.h"
 #include "tariff/host/catching_up.h"
@@ -129,6 +130,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     if (peer.IsControl()) return;
     matchers_.FillBeat(now, peer, beat);
+    // No matcher gives work to a host that is attached to none.
+    if (!fence_.Allows(peer.beat)) beat.clear_matcher();
     beat.set_shard(matchers_.shard());
     beat.set_trusted(matchers_.HasCurrentVersion(now));
     allowance_->FillBeat(now, peer, beat);
@@ -203,10 +206,11 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   RecentKeys recent_keys_;
   std::unique_ptr<Allowance> allowance_;
   std::unique_ptr<CatchingUp> catching_up_;
+  budget::Fence fence_;
   MatcherLinks matchers_{
       *this,
       ContactsOf(config_),
-      {[this](const Peer& matcher) { return allowance_->CanBeFedBy(matcher); },
+      {[this](const Peer& matcher) { return allowance_->CanBeFedBy(matcher) && fence_.Allows(matcher.beat); },
        [this](Time now, const Peer& matcher) { return allowance_->ShelterAt(now, matcher); },
        [this](Time now, const membership::Place& place) { allowance_->MoveTo(now, place); },
        [this](Time now) { return !current_ || catching_up_->Bound(now); },
@@ -263,6 +267,7 @@ void HostRole::Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_
 }
 
 void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
+  if (message.has_beat() && SeatOf(peer) == 0) fence_.OnOwnMatcher(peer.beat);
   matchers_.OnMessage(now, peer, message);
   if (peer.IsControl() || allowance_->OnMessage(now, peer, message)) return;
   if (message.has_work()) return OnWork(now, peer, *message.mutable_work());

@@ -84,6 +84,12 @@ class Matcher final : public MatcherRole {
   void OnVersion(Time now) override;
   void OnRead(Time now) override;
   void KeepUplinks(Time now);
+  bool IsHeard(Time now) const {
+    return std::ranges::any_of(peers(), [&](const Peer* peer) {
+      return !peer->Is(wire::Hello::HOST) && peer->beat.reaches_control() && peer->IsFresh(now);
+    });
+  }
+  void ReportArrival(Time now, const Peer& host);
   void OnResume(Time now) override;
   void OnPartialRead(Time now, const wire::ReadReply& /*reply*/) override {
     budget_->OnRead(now, /*partial=*/true);
@@ -181,6 +187,9 @@ class Matcher final : public MatcherRole {
   Time surveyed_at_;
   Time reported_at_;
   Time cut_off_at_ = kNever;
+  // The last survey at which it had a way to the coordinators.
+  Time heard_at_ = kNever;
+  bool left_census_ = false;
 };
 
 bool Matcher::OnPeerUp(Time now, Peer& peer) {
@@ -315,6 +324,9 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   budget_->FillBeat(now, peer, beat);
   if (peer.Is(wire::Hello::HOST)) {
     beat.set_leaving(leaving());
+    beat.set_unheard_us(heard_at_ == kNever ? -1 : heard_at_ >= surveyed_at_ ? 0 : (now - heard_at_).count());
+    // The census drops a matcher that says that it leaves, so no number of hosts must assure its successor.
+    if (left_census_ && beat.has_uncapped()) beat.mutable_uncapped()->set_hosts(UINT32_MAX);
     beat.set_ceiling(roster_.ceiling());
     vows_.Answer(now, started_at_, peer.beat, beat);
     orders_.StateTenants(peer, beat);
@@ -376,6 +388,7 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     directory_.OnLists(peer, message.matcher_lists());
     return Place();
   }
+  if (from_host && message.has_read_request()) ReportArrival(now, peer);
   if (!message.has_beat()) return OnUplinkMessage(now, peer, message);
   if (from_host || peer.Is(wire::Hello::GATEWAY)) orders_.OnBeat(now, peer);
   if (from_host) AnnounceAndReport(now);
@@ -419,6 +432,7 @@ void Matcher::OnTick(Time now) {
   if (now >= surveyed_at_ + kSurveyPeriod) {
     budget_->Survey(now);
     KeepUplinks(now);
+    if (IsHeard(now)) heard_at_ = now;
     if (snapshot()) {
       if (roster_.SetCeiling(Ceiling(now))) SendBeats(now);
       roster_.pools().Survey(now);
@@ -438,6 +452,21 @@ void Matcher::AnnounceAndReport(Time now) {
   if (serving_ && !reported_serving_) SendReport(now, Duration(1));
 }
 
+// It goes ahead of the host's read, so that the host is counted even if it is cut off as soon as it serves.
+void Matcher::ReportArrival(Time now, const Peer& host) {
+  wire::Message message;
+  wire::CellReport& report = *message.mutable_cell_report();
+  report.set_arrivals(true);
+  report.set_matcher(self().name());
+  report.set_region(self().region());
+  report.set_version(Number(version()));
+  wire::HostReport& named = *report.add_hosts();
+  named.set_name(host.hello.name());
+  named.set_process(host.hello.token());
+  named.set_first_version(Number(version()));
+  Report(now, message);
+}
+
 void Matcher::SendReport(Time now, Duration unless_within) {
   if (!snapshot() || now < reported_at_ + unless_within) return;
   const Duration period = now - std::exchange(reported_at_, now);
@@ -451,6 +480,8 @@ void Matcher::SendReport(Time now, Duration unless_within) {
   // Gateways drop a drained matcher as soon as it is unlisted, so that waits until its hosts have moved.
   const bool feeds = hosts_.attached() > 0 && roster_.usable() > 0;
   report.set_leaving(told_to_stop_at_ != kNever || (label_drained_ && !feeds));
+  const bool left = report.leaving() && (left_census_ || IsHeard(now));
+  if (std::exchange(left_census_, left) != left) SendBeats(now);
   report.set_version(Number(version()));
   report.set_serving(serving_ || (budget_->trusted() && drain_at_ == kNever && roster_.AwaitsAllowance()));
   reported_serving_ = report.serving();

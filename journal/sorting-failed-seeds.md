@@ -80,3 +80,17 @@ We also considered excusing the far room, and did not. A design that sent each s
 - `scenarios/fast/many_sites.toml` refuses none of 500,754 requests when simulated. So the simulator does not show why real runs refuse a few dozen.
 - Seed 520079 still refuses 4,895, of which 3,608 have no cause. We followed only the first, which went to five hosts through a standby and was blamed for three. The rest are not traced.
 - One region of ten hosts under a budget of 0.5 refuses nearly everything for at least 2 s, on 3 of 6 seeds, if 0.3 of its routers and of its hosts pause together. With the routers alone, none of the six fails. That is not traced.
+
+## 300 new seeds under the stricter checker
+
+    tariff lab simulate scenarios/fleets --seeds 847000..847299 --no-scoring
+
+At 07431c64, **35 fail** [the new rules](charging-refusals.md), where the aim is now 6. That commit is from before floors outlived their matchers.
+None has a late or lost response, a lost change, a fallen version or an overspend. They are grouped by symptom, and none was traced.
+
+| group | seeds, by their last digits |
+| --- | --- |
+| Over 1,000 refusals that no limit covers. The first six are under a cap, and we did not read the others. 003, 108 and 247 still refuse at the end. | 003, 106, 108, 112, 119, 124, 210, 247, 254 |
+| More refusals than stalls or a squeeze excuse. In 087 a host also refuses baselines that it had room for. | 059, 087, 115, 135, 171, 239 |
+| The fleet with a deadline of 60 ms. One request of 093 gets `RANKER_FAILED`, though no ranker failed. | 021, 029, 037, 053, 093, 133, 141, 157, 173, 189, 213, 229, 253 |
+| Up to a few hundred refusals in other fleets. In 067 it is one false `RANKER_FAILED`. | 067, 191, 192, 220, 225, 236, 299 |

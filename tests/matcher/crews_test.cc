@@ -164,5 +164,28 @@ TEST(Crews, LeaveAnIdleProductAFootholdAndNoMore) {
   }
 }
 
+TEST(Crews, StarveNoCheaperProductForAPassingPeak) {
+  std::vector<CrewHost> hosts = Fit(16);
+  for (size_t host = 12; host < hosts.size(); ++host) hosts[host].pool = 1;
+  const std::vector<CrewPool> pools{{1, 1, 0.5}, {1, 1, 0.5}};
+  const std::vector<CrewNeed> needs{{.pools = {{0, 7.5}}, .lasting = 0.8},
+                                    {.pools = {{1, 1.2}}, .by_value = {0, 0, 0, 1}, .lasting = 0.7}};
+  const std::vector<double> shares = FormCrews(8, hosts, pools, needs);
+  EXPECT_GT(Sum({shares.begin() + 12, shares.end()}), 1);
+}
+
+TEST(Crews, LeaveLittleOfABudgetToManyIdleProducts) {
+  std::vector<CrewHost> hosts = Fit(16);
+  std::vector<CrewPool> pools{{1, 1, 0.5}};
+  std::vector<CrewNeed> needs{{.pools = {{0, 1}}}};
+  for (int idle = 1; idle <= 8; ++idle) {
+    hosts[7 + idle].pool = idle;
+    pools.push_back({0, 1, 0.5});
+    needs.push_back({.pools = {{idle, 1e-6}}, .foothold = 0.5});
+  }
+  const std::vector<double> shares = FormCrews(6, hosts, pools, needs);
+  EXPECT_GT(Sum({shares.begin(), shares.begin() + 8}), 5);
+}
+
 }  // namespace
 }  // namespace tariff

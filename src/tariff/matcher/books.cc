@@ -52,7 +52,7 @@ bool Books::Brief(const Order& order) const {
 bool Books::Hopeless(Time now, const Catalog& catalog, const Order& order, std::span<const PoolView> pools,
                      std::span<const Stock> stocks) const {
   const wire::Work& work = order.message.work();
-  if (stocks.empty() || !Brief(order)) return false;
+  if (stocks.empty()) return false;
   std::array<Compute, kMaxDepths> costs{};
   return std::ranges::none_of(stocks, [&](const Stock& stock) {
     stock.Costs(catalog, work, costs);
@@ -84,7 +84,7 @@ void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools, std
     needs_.OnRequest(now, *account->pipeline, work);
     order.needed_at = now;
   }
-  if (order.needed_at && !work.retry()) {
+  if ((order.needed_at || !Brief(order)) && !work.retry()) {
     demand_.Add(*account->pipeline, work);
     order.page = page_;
   }

@@ -18,8 +18,9 @@ using budget::kRounding;
 // In lanes. A few requests come more unevenly than many, so baselines get up to this much beyond their
 // headroom.
 constexpr double kRoomForBursts = 0.5;
-// Of a budget that baselines fill.
+// Of a budget that baselines fill, and of any.
 constexpr double kLeastForFootholds = 0.03;
+constexpr double kMostForFootholds = 0.15;
 // A pool that the plan would rest takes the baselines for which the others have no room, but no crumb of
 // them.
 constexpr double kLeastWish = 1e-7;
@@ -77,7 +78,7 @@ void PutValueFirst(double lanes, std::span<const CrewNeed> needs, std::span<cons
     std::vector<double> times(needs.size());
     for (size_t product = 0; product < needs.size(); ++product) {
       for (double left = bands; const double share : needs[product].by_value)
-        times[product] += budget::kHeadroom * share * budget::Within(left--, 1);
+        times[product] += budget::kHeadroom * needs[product].lasting * share * budget::Within(left--, 1);
       times[product] = std::max(times[product], least[product]);
     }
     return Sum(Reserve(needs, times, pools));
@@ -96,23 +97,26 @@ void PutBaselinesFirst(double lanes, std::span<const CrewNeed> needs, std::span<
   const std::vector<double> means = Reserve(needs, std::vector(needs.size(), 1.0), pools);
   double footholds = kRounding;
   for (const CrewNeed& need : needs) footholds += need.foothold;
-  const double spare = std::max(kLeastForFootholds * lanes, lanes - budget::kHeadroom * Sum(means));
+  const double spare = std::min(kMostForFootholds * lanes,
+                                std::max(kLeastForFootholds * lanes, lanes - budget::kHeadroom * Sum(means)));
   const auto in_times = [&](std::vector<double> parts) {
     for (size_t product = 0; product < means.size(); ++product)
       parts[product] /= std::max(means[product], kRounding);
     return parts;
   };
+  double lasting = 0;
   std::vector<double> kept;
   std::vector<budget::Claim> claims;
   for (size_t product = 0; product < needs.size(); ++product) {
     const double mean = means[product];
-    const double one = mean > 0 ? std::min(needs[product].foothold, kRoomForBursts) : 0;
+    lasting += mean * needs[product].lasting;
+    kept.push_back(mean > 0 ? needs[product].foothold * std::min(1.0, spare / footholds) : 0);
     // Three standard deviations of the arrivals.
-    const double bursts = std::min(one + 3 * std::sqrt(one * mean), kRoomForBursts);
-    kept.push_back(one * std::min(1.0, spare / footholds));
+    const double bursts =
+        std::min(kept.back() + 3 * std::sqrt(needs[product].per_baseline * mean), kRoomForBursts);
     claims.push_back({1, std::max(budget::kHeadroom * mean, kept.back()), budget::kHeadroom * mean + bursts});
   }
-  if (needs.size() > 1 && Sum(means) > lanes) return PutValueFirst(lanes, needs, in_times(kept), pools);
+  if (needs.size() > 1 && lasting > lanes) return PutValueFirst(lanes, needs, in_times(kept), pools);
   Reserve(needs, in_times(budget::Divide(lanes, claims)), pools);
 }
 

@@ -36,8 +36,12 @@ struct CrewNeed {
   std::vector<PoolNeed> pools;
   // The shares of the product's requests in bands of value that all products have in common, the best first.
   std::array<double, kBands> by_value{1};
-  // The lanes that one baseline takes to be in time. A product without requests needs them too, since
-  // gateways send nothing to a pool that has no share.
+  // Needs follow their recent peaks. This is the part of them that lasts.
+  double lasting = 1;
+  // The lanes that work off one queued baseline in time.
+  double per_baseline = 0;
+  // The least on which a host can run one. A product without requests needs that too, since gateways send
+  // nothing to a pool that has no share.
   double foothold = 0;
 };
 

@@ -10,6 +10,7 @@ namespace {
 
 // A need rises at once, and falls over this long, so that its noise moves few shares.
 constexpr Duration kNeedFalls = std::chrono::seconds(5);
+constexpr double kMeanIsQuicker = 3;
 // One request in 100 s.
 constexpr double kLeastRate = 1e-5;
 
@@ -55,6 +56,7 @@ void PoolNeeds::Survey(Time now, std::span<const ProductView> products) {
     for (const BusyLanes& band : demand.requests) rate += band.At(now);
     for (size_t band = 0; band < CrewNeed::kBands && rate > kLeastRate; ++band)
       demand.by_value[band] = demand.requests[band].At(now) / rate;
+    demand.mean_rate = std::lerp(rate, demand.mean_rate, std::pow(kept, kMeanIsQuicker));
     demand.rate = std::max(rate, std::lerp(rate, demand.rate, kept));
     for (size_t scorer = 0; scorer < kMaxScorers && rate > kLeastRate; ++scorer)
       demand.item_cost_us[scorer] = demand.item_costs[scorer].At(now) / static_cast<float>(rate);
@@ -78,13 +80,13 @@ std::vector<CrewNeed> PoolNeeds::Of(std::span<const ProductView> products) const
     const Demand demand =
         known != demands_.end() && known->second.rate > 0 ? known->second : Idle(product.catalog());
     usual.mutable_item_cost_us()->Assign(demand.item_cost_us.begin(), demand.item_cost_us.end());
-    CrewNeed need{.pools = {}, .by_value = demand.by_value};
+    CrewNeed need{.pools = {}, .by_value = demand.by_value, .lasting = demand.mean_rate / demand.rate};
     for (const Stock& stock : product.stocks) {
       const double cost_ms = BaselineOn(product.catalog(), stock, usual).amount;
       if (!(cost_ms > 0 && std::isfinite(cost_ms))) continue;
       need.pools.push_back({stock.pool, demand.rate * cost_ms});
-      need.foothold =
-          std::max(need.foothold, 2 * cost_ms / Millis(std::min(product.pipeline->deadline(), kWindow)));
+      need.per_baseline = std::max(need.per_baseline, 2 * cost_ms / Millis(product.pipeline->deadline()));
+      need.foothold = std::max(need.foothold, 3 * cost_ms / Millis(kWindow));
     }
     if (!need.pools.empty()) needs.push_back(std::move(need));
   }

@@ -28,8 +28,10 @@ class PoolNeeds {
     // Fading sums for each millisecond: of requests by value, and of their items' estimated costs by scorer.
     std::array<BusyLanes, CrewNeed::kBands> requests;
     std::array<BusyLanes, kMaxScorers> item_costs;
-    // As of the last survey: requests a millisecond, their shares, and the mean of those costs.
+    // As of the last survey: requests a millisecond at their peak and on average, their shares, and the mean
+    // of those costs.
     double rate = 0;
+    double mean_rate = 0;
     std::array<double, CrewNeed::kBands> by_value{1};
     std::array<float, kMaxScorers> item_cost_us{};
   };

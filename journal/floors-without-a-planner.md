@@ -53,12 +53,13 @@ These figures are arithmetic. A floor is at least 1.5 times the baselines, so th
   So a host that moves now brings its will too, as a guest.
 - **That a guest could use the heir's own floor.** Two matchers swapped hosts, and each lent a floor that the planner had freed: 1.43 of the cap in `tests/budget`.
 - **That hosts which had moved no longer counted for a restarted owner.** They were guests elsewhere: 1.03.
+- **That the planner could free what guests had brought as they left, host by host.** New hosts then spent it: 1.05. It now counts until the last has gone.
 - **That an heir could confirm a revocation once its lodgers had left.** Their subleases still ran: 1.11.
 
 Two more cost only service. A standby that offered itself to every host at a first cap woke them all at once, and lowered a sparse fleet's simulated share from 0.940 to 0.936.
 A host that saved its session only while it had an escrow lost it by restarting just after a move, which stranded its new matcher's share: 2,824 refusals on one seed, and now 590.
 
-Spin found none of these, since `model/heirs.pml` has neither guests nor subleases. `RandomSplits` in `tests/budget` found the three overspends, each in about one seed of a thousand.
+Spin found none of these, since `model/heirs.pml` has neither guests nor subleases. `RandomSplits` in `tests/budget` found the four overspends, each in one seed of a thousand or fewer.
 
 ## What it costs
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <vector>
+
 #include "budget/faults.h"
 
 namespace tariff::budget {
@@ -209,7 +211,11 @@ TEST_P(RandomLeaseFaults, NoSecondPassesABudgetAndAllOfItIsLeasedAfterwards) {
 
 TEST_P(RandomLeaseFaults, NoHeirLendsWhatAnotherDoes) {
   constexpr uint64_t kSeedsInATest = 15;
-  for (uint64_t seed = GetParam() * kSeedsInATest; seed < (GetParam() + 1) * kSeedsInATest; ++seed) {
+  // Each of these has shown an overspend.
+  std::vector<uint64_t> seeds = {
+      std::vector<uint64_t>{244, 359, 396, 455, 943, 2116, 2663, 2892}.at(GetParam())};
+  for (uint64_t i = 0; i < kSeedsInATest; ++i) seeds.push_back(GetParam() * kSeedsInATest + i);
+  for (const uint64_t seed : seeds) {
     Fleet::Options options = RandomOptions(seed);
     options.regions = 1;
     options.bursty = false;

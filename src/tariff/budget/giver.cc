@@ -29,7 +29,7 @@ double Giver::Account::Shrunk(Time now, double share) const {
 }
 
 double Giver::Account::FloorCount(Time now) const {
-  return std::max(Shrunk(now, floor.At(now)), std::min(brought.At(now), brought_per_lane * guest_lanes));
+  return std::max(Shrunk(now, floor.At(now)), guests.empty() ? 0 : brought.At(now));
 }
 
 double Giver::Account::Count(Time now) const {
@@ -199,8 +199,7 @@ void Giver::OnHolding(Time now, const wire::Holding& holding) {
     former->second.ended.insert(ended.session());
     if (const auto session = former->second.sessions.extract(ended.session()))
       former->second.Leave(now, session.mapped().lanes, holding);
-    if (const auto guest = former->second.guests.extract(ended.session()))
-      former->second.guest_lanes -= guest.mapped();
+    former->second.guests.erase(ended.session());
     former->second.CountWaiting();
   }
   Account& account = Open(holding.matcher());

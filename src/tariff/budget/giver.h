@@ -125,11 +125,9 @@ class Giver {
     Time left_at = kLongAgo;
     // A matcher of release 0.4.0 keeps to its spread only once its lease has ended.
     bool lease_shrinks = false;
-    // Rule 14: what it can lend with a lost matcher's floor, and the lanes of the sessions that it then had.
+    // Rule 14: what it can lend with a lost matcher's floor, while any session that it then had remains.
     Outstanding brought;
-    double brought_per_lane = 0;
-    absl::flat_hash_map<uint64_t, uint32_t> guests;
-    double guest_lanes = 0;
+    absl::flat_hash_set<uint64_t> guests;
     // By heir: the lanes of its own hosts that have gone there as guests.
     std::map<std::string, double> gone_to;
     // Sessions that their hosts have ended, and that the matcher may still list.

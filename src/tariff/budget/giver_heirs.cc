@@ -25,16 +25,10 @@ void Giver::OnEstate(Time now, Account& account) {
     revocation = {holding.process(), holding.revokes_us(), now - NoLonger(age), now, serial_ + 1};
   }
   // It has come with the news that frees the lost matcher's floor, so it counts even from a stale holding.
-  if (account.brought.At(now) == 0) {
-    account.guests.clear();
-    account.guest_lanes = account.brought_per_lane = 0;
-  }
+  if (account.brought.At(now) == 0) account.guests.clear();
   account.brought.Add(now, Within(holding.brought().floor(), 1), now + NoShorter(kFloorTerm), serial_ + 1);
-  account.brought_per_lane = std::max(account.brought_per_lane, Within(holding.brought().per_lane(), 1));
-  for (int i = 0; i < holding.sessions_size() && holding.has_brought(); ++i) {
-    if (!account.ended.contains(holding.sessions(i)) &&
-        account.guests.emplace(holding.sessions(i), holding.lanes(i)).second)
-      account.guest_lanes += holding.lanes(i);
+  for (const uint64_t session : holding.sessions()) {
+    if (holding.has_brought() && !account.ended.contains(session)) account.guests.insert(session);
   }
   if (holding.epoch() != Number(office_.epoch)) return;
   // An earlier planner may have moved some of it from the owner's stored floor to this heir's.

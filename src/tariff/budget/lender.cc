@@ -562,7 +562,6 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
   const double most = bequest_.shares[scope].most;
   if (const double brought = std::max(most > 0 ? own.base + most : 0, own.brought.At(now)); brought > 0) {
     holding.mutable_brought()->set_floor(brought);
-    holding.mutable_brought()->set_per_lane(std::max(own.brought_per_lane, holding.held().per_lane()));
   }
   Time leaving_until = now;
   double silent_floor = 0;

@@ -46,14 +46,13 @@ TEST(ScarceModel, MakesItsPoolDearerAndOtherWorkLeaves) {
   EXPECT_LT(strays, answers[false] / 50);
 }
 
-// Alone on these hosts, under a fleet's deadline of 40 ms, ads got 0.876 with a slack of 1.5 ms. The
-// library's 4 ms cost them 0.016 there.
+// Alone on these hosts, under a fleet's deadline of 40 ms, ads get 0.876.
 TEST(MixedDeadlines, CostAShortProductNeitherAnswersNorWorth) {
   Trial trial(
       FeedAndAds(8s, absl::StrCat(kFewHoldAds, "regions.east = { hosts = { both = 5 }, rate = 1000 }")));
   trial.FinishAndCheck();
   EXPECT_EQ(trial.Unanswered(), 0);
-  EXPECT_GT(trial.Figure("share_of_optimum"), 0.876 - 0.016);
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.876);
 }
 
 TEST(IdleProduct, IsServedOnceItsRequestsComeThoughAnothersBaselinesNearlyFillTheCap) {

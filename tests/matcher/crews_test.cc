@@ -187,5 +187,14 @@ TEST(Crews, LeaveLittleOfABudgetToManyIdleProducts) {
   EXPECT_GT(Sum({shares.begin(), shares.begin() + 8}), 5);
 }
 
+TEST(Crews, LetNoValuableFloodShutAModestProductOut) {
+  std::vector<CrewHost> hosts = Fit(16);
+  for (size_t host = 8; host < hosts.size(); ++host) hosts[host].pool = 1;
+  const std::vector<CrewPool> pools{{1, 1, 0.5}, {9, 1, 0.5}};
+  const std::vector<CrewNeed> needs{{.pools = {{0, 1.5}}, .by_value = {0, 0, 1}}, {.pools = {{1, 6}}}};
+  const std::vector<double> shares = FormCrews(4, hosts, pools, needs);
+  EXPECT_NEAR(Sum({shares.begin(), shares.begin() + 8}), 1.3 * 1.5, 1e-6);
+}
+
 }  // namespace
 }  // namespace tariff

@@ -116,8 +116,17 @@ void PutBaselinesFirst(double lanes, std::span<const CrewNeed> needs, std::span<
         std::min(kept.back() + 3 * std::sqrt(needs[product].per_baseline * mean), kRoomForBursts);
     claims.push_back({1, std::max(budget::kHeadroom * mean, kept.back()), budget::kHeadroom * mean + bursts});
   }
-  if (needs.size() > 1 && lasting > lanes) return PutValueFirst(lanes, needs, in_times(kept), pools);
-  Reserve(needs, in_times(budget::Divide(lanes, claims)), pools);
+  if (needs.size() <= 1 || lasting <= lanes) {
+    Reserve(needs, in_times(budget::Divide(lanes, claims)), pools);
+    return;
+  }
+  // A product that an equal part would serve is not the cause of the overload, and no flood may shut it out.
+  const double equal = lanes / static_cast<double>(needs.size());
+  for (size_t product = 0; product < needs.size(); ++product) {
+    if (means[product] * needs[product].lasting <= equal)
+      kept[product] = std::min(claims[product].least, equal);
+  }
+  PutValueFirst(lanes, needs, in_times(kept), pools);
 }
 
 // `slow` is by pool. Each becomes a pool, after all the others.

@@ -17,7 +17,7 @@ pytestmark = pytest.mark.upgrade
 # Half of the lanes. Any one region could spend more than its part.
 CAP_LANES = 6
 DEADLINE_US = 180_000
-STALL_US = 100_000
+STALL_US = 250_000  # A quarter of the long deadline, as in the checker.
 REGIONS = ("east", "central", "west")
 
 
@@ -87,6 +87,7 @@ def assert_under_one_percent_refused(rows, settings):
     counted = [row for row in failures(rows) if row["reason"] != "no_time" or second(row) not in stalled]
     print(f"{len(failures(rows))} of {len(rows)} requests had no answer, and {len(counted)} count")
     assert len(counted) < 0.01 * len(rows)
+    assert len(failures(rows)) < 0.03 * len(rows)
 
 
 def serving_nodes(fleet, region):

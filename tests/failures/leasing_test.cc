@@ -143,10 +143,10 @@ TEST(Leasing, AFirstCutThatWaitedForTheCoordinatorsStopsNobody) {
 }
 
 // The most that is refused from 3 s after one of the two matchers, or else every host, has failed too.
-int64_t RefusedAfterLosingThePlanner(bool every_coordinator, Kind victim) {
+int64_t RefusedAfterLosingThePlanner(bool every_coordinator, Kind victim, const sim::Options& options = {}) {
   int64_t most = 0;
   for (const int index : {0, 1}) {
-    Reshaping trial(Script(12s, "fleet_budget = 0.6" + std::string(kOneRegion)));
+    Reshaping trial(Script(12s, "fleet_budget = 0.6" + std::string(kOneRegion)), options);
     trial.Until(6s);
     const Layout& layout = trial.run().fleet().layout();
     for (const NodeId node : layout.Find(Kind::kCoordinator)) {
@@ -301,6 +301,16 @@ TEST(Restoring, ALostCutIsRecalledFromTheRoutersBeforeAnotherChangeIsMade) {
   EXPECT_LE(trial.MostLanes(4s, 16s), 1.05 * kCap);
   EXPECT_GT(trial.Lanes(12s, 16s), 0.95 * kCap);
   EXPECT_EQ(trial.Unanswered(9s), 0);
+}
+
+TEST(KnownBugOfTakeovers, WithoutAPlannerARebootedHostIsNotAdmitted) {
+  sim::Options options;
+  options.parts.host = [](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes, Ledger* ledger) {
+    config.memory = std::make_shared<budget::SessionMemory>();
+    return MakeHost(std::move(config), network, ranker, lanes, ledger);
+  };
+  const int64_t refused = RefusedAfterLosingThePlanner(true, Kind::kHost, options);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 
 }  // namespace

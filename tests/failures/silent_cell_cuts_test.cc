@@ -59,7 +59,8 @@ void ChangeBudgetsAndDrain(const std::vector<double>& budgets, bool restore) {
     fleet_budget = 0.4
     regions.east = { hosts = { gen2 = 6 }, rate = 400 })"));
     trial.Until(3s);
-    dead ? trial.KillCell(2) : trial.CutOffCell(2);
+    const int silent = dead ? 2 : trial.WorkingCell();
+    dead ? trial.KillCell(silent) : trial.CutOffCell(silent);
     trial.Until(5s);
     if (restore) trial.Restore(wire::State(trial.newest()), Version{1000});
     for (Duration at = 10s; const double budget : budgets) {
@@ -67,7 +68,7 @@ void ChangeBudgetsAndDrain(const std::vector<double>& budgets, bool restore) {
       trial.Edit([&](wire::Policy& policy) { policy.set_fleet_budget(budget); });
     }
     trial.Until(24s);
-    trial.Edit([](wire::Policy& policy) { policy.add_drained("east-0"); });
+    trial.Edit([&](wire::Policy& policy) { policy.add_drained(silent == 0 ? "east-1" : "east-0"); });
     trial.run().Finish();
     EXPECT_EQ(trial.Unanswered(28s), 0);
     EXPECT_LE(trial.MostLanes(22s, 34s), 1.05 * 2.4);

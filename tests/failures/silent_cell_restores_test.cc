@@ -243,6 +243,7 @@ TEST(KnownBugOfSilentCells, ThatWasRemovedLeavesTheOthersWhatTheyHadAfterARestor
     Restore(trial, backup, Version{1000}, 15s);
     trial.run().Finish();
     EXPECT_EQ(trial.Unanswered(20s), 0) << twice;
+    EXPECT_LE(trial.Allowances(), 0.3 * 8 + 0.01) << twice;
     KNOWN_TO_FAIL_IF(!twice, EXPECT_GT(trial.Allowances(), before - 0.01) << twice);
   }
 }
@@ -271,6 +272,8 @@ TEST(SilentCell, LeavesTheOthersTheirDepthAndAnyRaiseAfterARestoreThoughTheyRest
   trial.run().Finish();
   EXPECT_GT(trial.Lanes(14s, 17s), 1.8 - 0.1);
   EXPECT_GT(trial.Lanes(19s, 22s), 2.8 - 0.15);
+  EXPECT_LE(trial.MostLanes(2s, 17s), 1.05 * 3.6);
+  EXPECT_LE(trial.MostLanes(17s, 22s), 1.05 * 4.6);
 }
 
 // The second cell is dead or cut off, and the first forgets what it had.

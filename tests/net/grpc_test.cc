@@ -151,15 +151,18 @@ TEST_F(GrpcTest, ARequestOnASocketThatIsNeverEmptyIsNoOlderThanItsQueue) {
   while (sent.size() < kQueue) send();
   ASSERT_TRUE(RunUntil([&] { return dated.size() >= kRequests; }));
   gateway_.on_message = nullptr;
+  size_t judged = 0;
   size_t too_old = 0;
   // A machine that takes 50 ms over one buffer makes a long backlog of it. ArrivalMarks has the tests of
   // those.
   for (size_t at = 3 * kQueue, judged_from = kRequests / 2; at < kRequests; ++at) {
     if (sent[at + kQueue] - sent[at - 2 * kQueue] >= 50ms)
       judged_from = std::max(judged_from, at + 8 * kQueue);
+    judged += at >= judged_from ? 1 : 0;
     too_old += at >= judged_from && dated[at] < sent[at - 6 * kQueue] ? 1 : 0;
   }
   EXPECT_EQ(too_old, 0);
+  if (judged == 0) GTEST_SKIP() << "the machine was too busy";
 }
 
 TEST_F(GrpcTest, ACallThatMayHaveOutwaitedItsTimeoutIsLeftToTheGatewayToRefuse) {

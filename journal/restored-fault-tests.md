@@ -25,7 +25,7 @@ An open row is a test that fails on today's system, and is marked as expected to
 | `AnyNumber.ADrainedHostStaysDrainedThroughAPauseOrARestart` | The same. |
 | `AnyNumber.HostsFillTheCellAndThoseThatWaitReplaceOneThatGoes` | `AnyNumber.AllHostsServeAndOneThatGoesCostsNoAnswerOrChange`. No host waits for a number now. |
 | `AnyNumber.NoTwoHostsEverServeUnderOne` | Obsolete: matchers no longer lease numbers, so none can give one twice. `HostNamesakes.*` covers two hosts that claim one name. |
-| `AnyNumber.StatusMissesAHostOnlyUntilItsNumberIsVacant` | `AnyNumber.StatusMissesAKilledHostUntilItIsReplaced`. A name does not fall vacant. |
+| `AnyNumber.StatusMissesAHostOnlyUntilItsNumberIsVacant` | `AnyNumber.StatusMissesAKilledHostUntilItIsReplaced`. **Open** for hosts that stay dead: status misses them for ten minutes, where it was ten seconds. |
 | `HandOver.ABaselineWhoseFinalAnswerNeverComesLeavesRoomForAFreezeOfTheCaller` | **Open:** `KnownBugOfHandOver.ABaselineWhoseFinalAnswerNeverComesLeavesRoomForAFreezeOfTheCaller`. |
 | `Handover.ACellsConfirmationOutlastsThatCellAndEveryCoordinator` | The same. The edit is a slight cut too, since no other change is confirmed. Status must call it in force. |
 | `Handover.AHostThatARestoreMovesBackServesNoOlderVersionInTheCellThatMissedIt` | The same. |
@@ -105,7 +105,7 @@ An open row is a test that fails on today's system, and is marked as expected to
 | `SilentCell.LeavesTheOthersTheirDepthAndAnyRaiseAfterARestoreThoughTheyRestart` | The same. It keeps the lower bounds. The dead cell holds only its floor now, so the others may get more. |
 | `SilentCell.NotEvenBaselinesPassTheBudgetAfterARestore` | **Open:** `KnownBugOfSilentCells.NotEvenBaselinesPassTheBudgetAfterARestore`. |
 | `SilentCell.NotEvenBaselinesPassTheBudgetAfterARestoreThoughTheOthersHaveForgottenWhatTheyHad` | **Open:** `KnownBugOfSilentCells.NotEvenBaselinesPassTheBudgetAfterARestoreThoughTheOthersHaveForgottenWhatTheyHad`. |
-| `SilentCell.ThatCouldSpendTheWholeBudgetLeavesTheOthersTheirBaselinesAfterARestore` | **Open:** `KnownBugOfFloors.ADeadCellThatCouldSpendTheWholeBudgetKeepsItsFloorThroughARestore`. |
+| `SilentCell.ThatCouldSpendTheWholeBudgetLeavesTheOthersTheirBaselinesAfterARestore` | It passes again, since a floor outlives its matcher. |
 | `SilentCell.ThatGrewAfterABackupWithNoBudgetDividedIsMadeUpFor` | **Open:** `KnownBugOfSilentCells.ThatGrewAfterABackupWithNoBudgetDividedIsMadeUpFor`. |
 | `SilentCell.ThatLendsKeepsItsPartIfTheHostBudgetFallsToItsAllowance` | Obsolete: it read the ledger, and ran no fleet. Cells lend nothing. `SilentPart.ThoseCountByTheHostBudget*` lowers the host budget beside silent hosts. |
 | `SilentCell.ThatNeverStartedGetsNothingFromARestore` | The same. |
@@ -120,7 +120,7 @@ An open row is a test that fails on today's system, and is marked as expected to
 | `Restart.HostsThatHaveJustWorkedFirstPayForIt`, which lost its first check | The same as it was. |
 | `DividedBudget.LoansEnd*`, which lost its check that loans end | Obsolete: it required the fleet to spend less after a matcher died. The hosts now bring that share to the survivor. `Trial::Finish` holds the subleases to the cap at every instant. |
 | `PolicyEdits.*` and `Allowances.*` | Obsolete: unit tests of the ledger's arithmetic. `RandomReshaping.*` makes random edits in a running fleet, and `tests/budget` checks the sums of leases and the census. |
-| `CallersCosts.*`, now `Statements.*`, whose cold starts and insisting went | Obsolete: they required a gateway to believe a source's first statement, in a unit that it cannot know. Statements are now relative. `Statements.AreProbedAtThePolicysFigure*` has the cold start, and `tests/host/probes_test.cc` holds such probes to the budget. |
+| `CallersCosts.*`, now `Statements.*`, whose cold starts and insisting went | Obsolete: they required a gateway to believe a source's first statement, in a unit that it cannot know. Statements are now relative. `Statements.AreProbedAtThePolicysFigure*` has the cold start, and `tests/host/probes_test.cc` holds such probes to the budget. `KnownBugOfProbes.*` has sound callers that insisting served, and that are refused today. |
 | The test of 0.1.0's backup, which gained a `retire` | **Open.** Without it, a region that the backup expects and nobody hears counts for the whole cap. It is the bug of `*HostsThatLeftASilentMatcher*`. |
 | `Leasing.ALostRegionsLease*`, `LostRegion.LeavesAll*` and two of `Leases.*` | These are younger than e2b7e92, where a lost region kept all of its part. Their floors grew on purpose, for `Leasing.AFloorHasRoomFor*`. |
 | ctest's timeout, and three sweeps under sanitizers | Not restored. They run in full without sanitizers, and no limit in them changed. |
@@ -135,5 +135,5 @@ None of these overspends. All but the first cost answers or depth.
   0.3.0 raised nobody without a planner. To mend this, a matcher would have to refuse a raise that was made while it was silent. That was not built.
 - **A silent matcher's lease and floor.** A restore brings a new planner, which counts that lease for another 6 s. The floor then stays set aside, though the matcher may have no use for it.
 
-Nine tests had become expected failures. `MissedCut.IsMadeUpFor*` passes again. `Reshaping.ALostRegionTakesNoMore*`, `SilentPart.TakesNoMore*` and `SilentAtARestore.ThatIsDead*` wait for the second item, and `SilentCell.ThatCouldSpend*` for the third.
+Nine tests had become expected failures. `MissedCut.IsMadeUpFor*` passes again. `Reshaping.ALostRegionTakesNoMore*`, `SilentPart.TakesNoMore*` and `SilentAtARestore.ThatIsDead*` wait for the second item. `SilentCell.ThatCouldSpend*` passes again too.
 `HandOver.ABaselineWhose*` keeps its limit on time, and fails only its count of the requests that it could time. The tests of a flood that never runs and of short callers that surge were expected failures at e2b7e92 too. No fix of these three was tried.

@@ -42,7 +42,7 @@ class Adversary {
   };
 
   Adversary(uint64_t seed, Duration duration, const std::optional<Lie>& lie)
-      : end_(duration), random_(Random::Mix(seed)), trial_(Fleet(seed, duration), Telling(lie)) {
+      : end_(duration), random_(Random::Mix(seed)), trial_(Fleet(seed, duration), Telling(lie, seed <= 24)) {
     island_.resize(trial_.run().fleet().layout().size());
     trial_.engine().paths().SetLoss([this](sim::MachineId from, sim::MachineId to) {
       const bool crosses = std::max(from, to) < std::ssize(island_) && island_[from] != island_[to];
@@ -126,7 +126,8 @@ class Adversary {
     return scenario;
   }
 
-  sim::Options Telling(const std::optional<Lie>& lie) {
+  // A host that `reboots` forgets its session at each restart.
+  sim::Options Telling(const std::optional<Lie>& lie, bool reboots) {
     const auto through = [this, lie](Kind kind, Network& network) -> Network& {
       return lie && lie->of == kind ? liars_.emplace_back(network, lie->edit) : network;
     };
@@ -140,6 +141,7 @@ class Adversary {
     };
     options.parts.host = [=](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
                              Ledger* ledger) {
+      if (reboots) config.memory = std::make_shared<budget::SessionMemory>();
       return MakeHost(std::move(config), through(Kind::kHost, network), ranker, lanes, ledger);
     };
     return options;

@@ -209,6 +209,14 @@ def test_a_model_whose_items_come_first_gets_whole_lists_though_it_has_a_sample(
     promise(fleet.scores(IDS, x=IDS) == {7: 56, 8: 64, 9: 72}, "the list's own scores")
 
 
+def with_ten_positions():
+    nodes = [models.node("Shape", ["x"], ["shape"]), models.node("Gather", ["shape", "one"], ["length"]),
+             models.node("Slice", ["table", "zero", "length"], ["places"]),
+             models.node("Add", ["x", "places"], ["y"])]
+    ports = [("x", T.FLOAT, ["b", "n", 3])], [("y", T.FLOAT, ["b", "n", 3])]
+    return models.model(nodes, *ports, table=np.ones((10, 3), np.float32), zero=[0], one=[1])
+
+
 def plus_the_mean(batch, *columns):
     """With a sample, made-up items are all alike, and show no effect of the list."""
     nodes = [models.node("ReduceMean", ["x"], ["mean"], axes=[1]),
@@ -328,6 +336,7 @@ def test_an_item_whose_score_is_nan_is_left_out(switch):
     (models.share_of_list(), "", "State listwise = true"),
     (models.above_the_mean(["b", "n", 2], [1], ["b", "n"], [0, -1]), "", "depends on the other items"),
     (plus_the_mean("b"), "sample.x = 1", "State listwise = true if it takes [batch, items, ...]"),
+    (with_ten_positions(), "column = 2", "first dimension or the second"),
     (plus_the_mean(4), "", "first dimension or the second"),
     (plus_the_mean("b", 3), "column = 2", "first dimension or the second"),
     (models.product_with_the_mean(["item", "list"]), "sample.x = 1", "first dimension or the second"),

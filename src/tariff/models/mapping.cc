@@ -184,8 +184,7 @@ absl::StatusOr<Feed> Mapping::FindFeed(const v1::RankRequest& request, v1::Candi
     }
     if (width == 0 && !takes_empty_lists_) {
       return Invalid("the input ", Describe(input.port), " gets an empty list from ",
-                     absl::StrJoin(input.features, ", "),
-                     ", which may crash this model; send a padding value");
+                     absl::StrJoin(input.features, ", "), ", which may crash this model");
     }
   }
   return feed;

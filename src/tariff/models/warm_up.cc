@@ -105,7 +105,10 @@ absl::StatusOr<bool> TakesLists(const Mapping& rows, const std::shared_ptr<Model
   const Port& output = rows.output();
   if (!AnyOpen(*model, 1) || (spec.column && output.shape.size() == 2 && IsOpen(output, 1))) return false;
   // The list is short, since the model may limit its length, unless that could pass for columns.
-  const absl::Status as_list = TryLayout(spec, model, {1}, spec.column ? kTellingItems : kFewItems);
+  const int64_t columns = output.shape.empty() ? -1 : output.shape.back();
+  const bool like_columns = spec.column && output.shape.size() < 3 &&
+                            (columns < 0 || columns % (int64_t{kFewItems} * (kFewItems - 1)) == 0);
+  const absl::Status as_list = TryLayout(spec, model, {1}, like_columns ? kTellingItems : kFewItems);
   if (absl::IsUnavailable(as_list)) return as_list;
   // Its batch is fixed at one, so the items can lie nowhere else.
   if (as_list.ok() && !AnyOpen(*model, 0)) return true;

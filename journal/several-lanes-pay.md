@@ -21,6 +21,7 @@ So no window holds more of the real call than the payers had room for, or than t
 Together they may pay for a call sooner than it ends, so its end is checked against the lease by itself.
 
 A call gets enough payers to take at most a third of each one's lead. It gets fewer if that would leave too few lanes for the calls that spend the allowance, but never fewer than it needs.
+Optional calls leave idle the payers of a baseline. At first they did not, and an independent, model-run check saw 11 of 129 short requests refused behind a deep call.
 
 ## Results
 

@@ -93,6 +93,24 @@ TEST_F(ManyLanes, AnyHostServesHalfItsAllowanceAndKeepsToItThroughOverloadAndACu
   }
 }
 
+TEST_F(ManyLanes, ALongOptionalCallLeavesLanesForBaselines) {
+  deadline_ms_ = 1000;
+  item_us_["heavy"] = 4000;
+  Start(8, R"(scorers.light.item_cost_us = 50
+      scorers.heavy.item_cost_us = 4000
+      depths.base = { stages = [{ light = 100 }], quality = 1 }
+      depths.deep = { stages = [{ light = 100 }, { heavy = 50 }], quality = 2 })");
+  Allow(1);
+  RunFor(kWindow);
+  const uint64_t deep = Admit();
+  RunFor(50ms);
+  const uint64_t plain = Admit([](wire::Work& work) { work.set_value(0); });
+  RunFor(50ms);
+  EXPECT_EQ(outcomes_[plain], "base");
+  RunFor(1s);
+  EXPECT_EQ(outcomes_[deep], "deep");
+}
+
 TEST_F(ManyLanes, ACallThatSeveralPayForEndsWithinTheLease) {
   deadline_ms_ = 3000;
   Begin(8, 7.2, 900ms);

@@ -285,13 +285,13 @@ MeteredLanes::Permit MeteredLanes::AskLane(Time now, int lane, const Wish& wish,
   return {{lane}, start, items, limit, bound, places};
 }
 
-int MeteredLanes::PayersFor(Time now, Duration room) const {
+int MeteredLanes::PayersFor(Time now, Duration room, int free) const {
   const Duration most = LongestRun(allowance_, kOptionalLimit);
   if (kCallsInHand * room <= most || allowance_ <= 0) return 1;
   const double needed = Micros(room) / std::max(Micros(most), 1.0);
   // Beyond what it needs, it leaves lanes for as many calls at once as spend the allowance.
   const int working = std::max(Working(now), 1);
-  const int spared = working / std::max(Width(now), 1);
+  const int spared = std::min(working / std::max(Width(now), 1), free);
   const double wanted = std::max(needed, std::min<double>(kCallsInHand * needed, spared));
   return static_cast<int>(std::ceil(std::min<double>(wanted, working)));
 }
@@ -300,7 +300,12 @@ MeteredLanes::Permit MeteredLanes::AskLanes(Time now, int first, const Wish& wis
   // A call that can be cut should still spend more on its items than on itself.
   const Duration least =
       wish.fixed + Times(std::max(wish.item, std::min(wish.items, wish.fixed + kLeastRun)), kOverrun);
-  const int payers = PayersFor(now, least);
+  if (!wish.optional) baseline_room_ = least;
+  // Optional work borrows none of the lanes that a baseline would need.
+  const int free =
+      static_cast<int>(idle_.size()) - (wish.optional ? PayersFor(now, baseline_room_, count() / 2) : 0);
+  const int payers = PayersFor(now, least, free);
+  if (payers > std::max(free, 1)) return {};
   const Wish part = PartOf(wish, payers);
   Permit all{{}, now, Duration::max(), Duration::max(), Duration::max()};
   absl::InlinedVector<Time, 16> retries;
@@ -636,7 +641,7 @@ Duration MeteredLanes::Blocked(Time now, Duration length) {
   length += std::min(Times(length, kOverrun - 1), Times(kWindow, kSpareShare * allowance_));
   if (length > RoomBesideHung(now).value_or(length)) return kWindow / 4;
   if (running() > 0) return {};
-  const int payers = PayersFor(now, length);
+  const int payers = PayersFor(now, length, count());
   int lacking = payers;
   absl::InlinedVector<Time, 16> later;
   for (State& state : states_) {

@@ -228,8 +228,8 @@ class MeteredLanes {
   Time RepaidAt(const State& state) const;
   void NoteOwed(State& state, Time start, Duration took) const;
   void Repace(Time now);
-  // How many lanes pay for a call that needs this much room.
-  int PayersFor(Time now, Duration room) const;
+  // How many lanes pay for a call that needs this much room. It takes more than are `free` only if it must.
+  int PayersFor(Time now, Duration room, int free) const;
   // For the lane's part of a call that has so many `payers`.
   Permit AskLane(Time now, int lane, const Wish& wish, int payers);
   // Joins the permits of that many idle lanes, from the `first` on.
@@ -270,6 +270,8 @@ class MeteredLanes {
   } held_;
   Duration longest_lease_ = kLease;
   Duration fixed_{};
+  // What the last call of baselines needed.
+  Duration baseline_room_{};
   Headroom headroom_;
   BoundRoom bound_room_;
   SlowSpell slow_spell_;

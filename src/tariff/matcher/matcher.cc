@@ -89,6 +89,7 @@ class Matcher final : public MatcherRole {
       return !peer->Is(wire::Hello::HOST) && peer->beat.reaches_control() && peer->IsFresh(now);
     });
   }
+  void ReportArrival(Time now, const Peer& host);
   void OnResume(Time now) override;
   void OnPartialRead(Time now, const wire::ReadReply& /*reply*/) override {
     budget_->OnRead(now, /*partial=*/true);
@@ -387,6 +388,8 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     directory_.OnLists(peer, message.matcher_lists());
     return Place();
   }
+  // The coordinators drop the arrivals of a matcher that they have yet to hear of.
+  if (from_host && message.has_read_request() && now > started_at_ + kReportPeriod) ReportArrival(now, peer);
   if (!message.has_beat()) return OnUplinkMessage(now, peer, message);
   if (from_host || peer.Is(wire::Hello::GATEWAY)) orders_.OnBeat(now, peer);
   if (from_host) AnnounceAndReport(now);
@@ -448,6 +451,21 @@ void Matcher::OnTick(Time now) {
 void Matcher::AnnounceAndReport(Time now) {
   Announce(now);
   if (serving_ && !reported_serving_) SendReport(now, Duration(1));
+}
+
+// It goes ahead of the host's read, so that the host is counted even if it is cut off as soon as it serves.
+void Matcher::ReportArrival(Time now, const Peer& host) {
+  wire::Message message;
+  wire::CellReport& report = *message.mutable_cell_report();
+  report.set_arrivals(true);
+  report.set_matcher(self().name());
+  report.set_region(self().region());
+  report.set_version(Number(version()));
+  wire::HostReport& named = *report.add_hosts();
+  named.set_name(host.hello.name());
+  named.set_process(host.hello.token());
+  named.set_first_version(Number(version()));
+  Report(now, message);
 }
 
 void Matcher::SendReport(Time now, Duration unless_within) {

@@ -114,7 +114,10 @@ void Giver::LowerUnheard(Time now, Account& account, double floor) const {
 }
 
 void Giver::PassOn(Time now, const Account& account, double floor) {
+  // Only a planner that has heard a matcher lends it a floor or names it as an heir.
+  const bool first_planner = Number(office_.epoch) < cap_.since();
   for (auto& [matcher, other] : accounts_) {
+    if (first_planner && other.last.matcher().empty()) continue;
     if (floor <= 0 || &other == &account || !other.inherited || !account.heirs.contains(other.id)) continue;
     other.borrowed += floor;
     return other.floor.Add(now, Within(other.floor.At(now) + floor, 1), opened_at_ + NoShorter(kFloorTerm));

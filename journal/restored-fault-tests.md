@@ -62,7 +62,7 @@ An open row is a test that fails on today's system, and is marked as expected to
 | `Pledges.RoutersThatRestartAfterOneOfTwoRegionsIsLostServeAgain` | `Assurances.RoutersThatRestartAfterOneOfTwoRegionsIsLostServeAgain`. It was only renamed. |
 | `RandomReshaping.KeepsTheBudgetAndLeavesNothingBehind` | The same. It had already come back. |
 | `Relays.NoRestartedMatcherServesOnARelaysWordAlone` | The same. A cap kept the hosts from bearing witness. They now can, by escrows, so half of them die instead. |
-| `Reshaping.ACellThatGrewAfterTheBackupAndIsCutOffLeavesTheOthersWhatTheyHad` | **Open:** `KnownBugOfReshaping.ACellThatGrewAfterTheBackupAndIsCutOffLeavesTheOthersWhatTheyHad`. |
+| `Reshaping.ACellThatGrewAfterTheBackupAndIsCutOffLeavesTheOthersWhatTheyHad` | The same. |
 | `Reshaping.ACellThatIsListedAndNeverStartedTakesNothing` | The same. |
 | `Reshaping.ACellThatNeverStartedTakesNothingWhenTheBudgetIsLiftedAndPutBack` | The same. |
 | `Reshaping.ACutIsMadeUpForThoughOtherHostsHaveReplacedTheCellThatMissedIt` | The same. |
@@ -83,7 +83,7 @@ An open row is a test that fails on today's system, and is marked as expected to
 | `Restart.AMatcherServesWithoutItsPartnerOrTheStoreOnTheWordOfHalfOfTheCoordinators` | **Open:** `KnownBugOfRestarts.WithoutTheStoreAMatcherGetsNoLeaseFromHalfOfTheCoordinators`. |
 | `Restart.AMatcherThatIsSilentMayHaveFedTheHost` | The same. The coordinators die with the pause, since a host may now go by a read. |
 | `SilentCell.ACutAfterARestoreHoldsThoughTheOnlyCoordinatorThatOutlivedItHadMissedTheCellsGrowth` | The same. |
-| `SilentCell.ACutAfterARestoreIsMadeUpFor` | **Open:** `KnownBugOfSilentCells.ACutAfterARestoreIsMadeUpFor`. |
+| `SilentCell.ACutAfterARestoreIsMadeUpFor` | The same. |
 | `SilentCell.ACutAfterARestoreOfAnUndividedBackupHoldsThoughTheCoordinatorsHaveRestarted` | The same. |
 | `SilentCell.ACutAfterARestoreOfAnUndividedBackupIsMadeUpFor` | The same. |
 | `SilentCell.ACutIsMadeUpForThoughBaselinesGatherOnOneClass` | The same. |
@@ -92,21 +92,21 @@ An open row is a test that fails on today's system, and is marked as expected to
 | `SilentCell.ALoneMatcherWithMostHostsAbsentServesBaselinesAfterARestore` | The same. |
 | `SilentCell.ARaiseAndACutAfterARestoreLeaveWhatWasReturned` | The same. A dead cell without a working matcher can spend nothing now, so the upper bound is the cap itself, and the test runs with the cell cut off too. |
 | `SilentCell.ARegionThatIsRemovedAfterARestoreIsStillMadeUpFor` | **Open:** `KnownBugOfSilentCells.ARegionThatIsRemovedAfterARestoreIsStillMadeUpFor`. |
-| `SilentCell.ARestoreThatUndoesARaiseIsMadeUpFor` | **Open:** `KnownBugOfSilentCells.ARestoreThatUndoesARaiseIsMadeUpFor`. |
+| `SilentCell.ARestoreThatUndoesARaiseIsMadeUpFor` | The same. |
 | `SilentCell.AllThatARestoreHoldsBackForItIsCalledStranded` | The same. |
 | `SilentCell.AllowanceStillMovesAfterACutARaiseAndACut` | The same. A dead cell without a working matcher can spend nothing now, so the upper bound is the cap itself, and the test runs with the cell cut off too. |
 | `SilentCell.AllowanceStillMovesAmongTheOthersAfterACutThatItMissed` | The same. |
 | `SilentCell.HostsWithholdNothingOnceNoHoldIsLeft` | Obsolete: it read the ledger, and ran no fleet. Grants carry what is withheld. `UnconfirmedCut.ComesIntoForceAndCostsNoMore*` and `MissedCut.IsMadeUpFor*` show that it ends. |
 | `SilentCell.IsStillMadeUpForAfterASecondRestore` | The same. |
 | `SilentCell.ItsHostsCountOnceIfTheyMoveAsTheHostBudgetChanges` | Obsolete: it read the ledger, and ran no fleet. No edit moves a host. `SilentPart.AFirstCutIsMadeUpForByJust*` and `SilentPart.ThoseCountByTheHostBudget*` count hosts that move. |
-| `SilentCell.ItsStandbyMayBeFeedingHostsThatTheBackupLacks` | The same. |
+| `SilentCell.ItsStandbyMayBeFeedingHostsThatTheBackupLacks` | **Open:** `KnownBugOfSilentCells.ItsStandbyMayBeFeedingHostsThatTheBackupLacks`. |
 | `SilentCell.LeavesBaselinesToCellsThatHaveForgottenWhatTheyHad` | **Open:** `KnownBugOfSilentCells.LeavesBaselinesToCellsThatHaveForgottenWhatTheyHad`. |
-| `SilentCell.LeavesEachCellThatStartsAfterARestoreAPartOfItsOwn` | The same. A dead cell without a working matcher can spend nothing now, so the upper bound is the cap itself. |
+| `SilentCell.LeavesEachCellThatStartsAfterARestoreAPartOfItsOwn` | **Open:** `KnownBugOfSilentCells.LeavesEachCellThatStartsAfterARestoreAPartOfItsOwn`. A dead cell without a working matcher can spend nothing now, so the upper bound is the cap itself. |
 | `SilentCell.LeavesTheOthersTheirDepthAndAnyRaiseAfterARestoreThoughTheyRestart` | The same. It keeps the lower bounds. The dead cell holds only its floor now, so the others may get more. |
-| `SilentCell.NotEvenBaselinesPassTheBudgetAfterARestore` | **Open:** `KnownBugOfSilentCells.NotEvenBaselinesPassTheBudgetAfterARestore`. |
+| `SilentCell.NotEvenBaselinesPassTheBudgetAfterARestore` | The same. |
 | `SilentCell.NotEvenBaselinesPassTheBudgetAfterARestoreThoughTheOthersHaveForgottenWhatTheyHad` | **Open:** `KnownBugOfSilentCells.NotEvenBaselinesPassTheBudgetAfterARestoreThoughTheOthersHaveForgottenWhatTheyHad`. |
 | `SilentCell.ThatCouldSpendTheWholeBudgetLeavesTheOthersTheirBaselinesAfterARestore` | It passes again, since a floor outlives its matcher. |
-| `SilentCell.ThatGrewAfterABackupWithNoBudgetDividedIsMadeUpFor` | **Open:** `KnownBugOfSilentCells.ThatGrewAfterABackupWithNoBudgetDividedIsMadeUpFor`. |
+| `SilentCell.ThatGrewAfterABackupWithNoBudgetDividedIsMadeUpFor` | The same. |
 | `SilentCell.ThatLendsKeepsItsPartIfTheHostBudgetFallsToItsAllowance` | Obsolete: it read the ledger, and ran no fleet. Cells lend nothing. `SilentPart.ThoseCountByTheHostBudget*` lowers the host budget beside silent hosts. |
 | `SilentCell.ThatNeverStartedGetsNothingFromARestore` | The same. |
 | `SilentCell.ThatReturnsAddsItsPartToThatOfCellsWhichHaveSinceForgotten` | The same. A dead cell without a working matcher can spend nothing now, so the upper bound is the cap itself. |
@@ -134,6 +134,9 @@ None of these overspends. All but the first cost answers or depth.
 - **A raise that a silent matcher may have heard.** A raise binds on the version alone, and a version can cross a link on which no report returns. So a budget that is lifted and put back counts silent hosts in full.
   0.3.0 raised nobody without a planner. To mend this, a matcher would have to refuse a raise that was made while it was silent. That was not built.
 - **A silent matcher's lease and floor.** A restore brings a new planner, which counts that lease for another 6 s. The floor then stays set aside, though the matcher may have no use for it.
+- **A matcher that restarts beside a silent heir.** That heir cannot revoke its wills, so the matcher leaves unspent what the heir could be lending. No fix was tried.
+  `*ItsStandbyMayBeFeeding*` leaves 53 requests unanswered, and `*LeavesEachCellThatStarts*` 308. Both passed before floors had heirs.
+  So did the single restore of `*ThoughTheOthersHaveForgotten*`, which now spends 1.72 of 3 lanes. Its double restore now passes.
 
 Nine tests had become expected failures. `MissedCut.IsMadeUpFor*` passes again. `Reshaping.ALostRegionTakesNoMore*`, `SilentPart.TakesNoMore*` and `SilentAtARestore.ThatIsDead*` wait for the second item. `SilentCell.ThatCouldSpend*` passes again too.
 `HandOver.ABaselineWhose*` keeps its limit on time, and fails only its count of the requests that it could time. The tests of a flood that never runs and of short callers that surge were expected failures at e2b7e92 too. No fix of these three was tried.

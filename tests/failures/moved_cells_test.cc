@@ -281,7 +281,7 @@ TEST(Reshaping, ACutIsMadeUpForThoughOtherHostsHaveReplacedTheCellThatMissedIt) 
   EXPECT_LE(trial.MostLanes(14s, 20s), 1.05 * 0.6 * 8);
 }
 
-TEST(KnownBugOfReshaping, ACellThatGrewAfterTheBackupAndIsCutOffLeavesTheOthersWhatTheyHad) {
+TEST(Reshaping, ACellThatGrewAfterTheBackupAndIsCutOffLeavesTheOthersWhatTheyHad) {
   Cells trial(Script(20s, kTwoCells), [](wire::Policy& policy) {
     CapAt3Lanes(policy);
     FirstPool(policy, 1).set_count(1);
@@ -295,7 +295,7 @@ TEST(KnownBugOfReshaping, ACellThatGrewAfterTheBackupAndIsCutOffLeavesTheOthersW
   trial.Restore(backup, Version{1000});
   trial.run().Finish();
   EXPECT_LE(trial.MostLanes(2s, 20s), 1.05 * 3);
-  KNOWN_TO_FAIL(EXPECT_GT(trial.Lanes(16s, 20s), 0.85 * 3));
+  EXPECT_GT(trial.Lanes(16s, 20s), 0.85 * 3);
 }
 
 TEST(Reshaping, MatchersThatAreListedInEitherOrderLend) {

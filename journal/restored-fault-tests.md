@@ -115,7 +115,7 @@ An open row is a test that fails on today's system, and is marked as expected to
 | `WeakenedRule.IsCaughtOnTheSameSeeds` | The same. Three of the four lies, in today's messages. Under a cap no matcher goes by a host's word, so the fourth is in `WeakenedAssurances.*`. |
 | `WithoutControlPlane.ARestartedHostWaitsForAMatcherThatIsSilent` | The same. |
 | `Amnesia.*`, which lost its check against the stored version | It has that again, every 10 ms, and 12 more seeds. |
-| `ConfirmingInTurn.*` and `PartialRead.*`, which lost their lies | Each shows again that it catches a broken rule. |
+| `ConfirmingInTurn.*` and `PartialRead.*`, which lost their lies | Each shows again that it catches a broken rule. The first does so with no heirs named, since wills hide its lies. |
 | `MissedCut.IsMadeUpFor*`, which became an expected failure, and later excused refusals | The same as it was. It excuses nothing. |
 | `Restart.HostsThatHaveJustWorkedFirstPayForIt`, which lost its first check | The same as it was. |
 | `DividedBudget.LoansEnd*`, which lost its check that loans end | Obsolete: it required the fleet to spend less after a matcher died. The hosts now bring that share to the survivor. `Trial::Finish` holds the subleases to the cap at every instant. |

@@ -10,4 +10,4 @@
 
 **Cost.** None is known. A planner that takes over before those floors are lowered must still count them.
 
-**Tests.** `SilentCell.ACutWithholdsOnlyForTheHostsThatMissedIt`. The stranded floor also hid the broken rule in `ConfirmingInTurn.ReleasesNothing`.
+**Tests.** `SilentCell.ACutWithholdsOnlyForTheHostsThatMissedIt`.

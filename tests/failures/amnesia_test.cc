@@ -17,8 +17,14 @@ struct Lie {
   Edit edit;
   // Each coordinator takes itself for a majority.
   bool alone = false;
+  // The planner names no heirs, as in a region of many matchers. That breaks no rule.
+  bool heirless = false;
 };
 void PrintTo(const Lie& lie, std::ostream* out) { *out << lie.name; }
+
+void NameNoHeirs(wire::Message& message) {
+  if (message.has_grant()) message.mutable_grant()->clear_heirs();
+}
 
 // The most lanes that a version lets the hosts of its only region have, with any cut that they may lack.
 double Counted(const Snapshot& stored) {
@@ -129,6 +135,8 @@ class Adversary {
   // A host that `reboots` forgets its session at each restart.
   sim::Options Telling(const std::optional<Lie>& lie, bool reboots) {
     const auto through = [this, lie](Kind kind, Network& network) -> Network& {
+      if (lie && lie->heirless && kind == Kind::kCoordinator)
+        return liars_.emplace_back(network, NameNoHeirs);
       return lie && lie->of == kind ? liars_.emplace_back(network, lie->edit) : network;
     };
     sim::Options options;
@@ -251,7 +259,13 @@ Adversary::Harm ConfirmInTurn(bool working_cell, const std::optional<Lie>& lie =
 TEST(ConfirmingInTurn, ReleasesNothing) {
   for (const bool working_cell : {false, true})
     EXPECT_FALSE(ConfirmInTurn(working_cell).any()) << working_cell;
-  EXPECT_TRUE(ConfirmInTurn(true, Lie{"", Kind::kMatcher, DepositForGood}).any());
+  // Wills that the standby cannot revoke keep the island's hosts counted, which hides either lie.
+  const auto harms_without_heirs = [](const Edit& edit) {
+    return ConfirmInTurn(true, Lie{.name = "", .of = Kind::kMatcher, .edit = edit, .heirless = true}).any();
+  };
+  EXPECT_FALSE(harms_without_heirs([](wire::Message&) {}));
+  EXPECT_TRUE(harms_without_heirs(ConfirmAlone));
+  EXPECT_TRUE(harms_without_heirs(DepositForGood));
 }
 
 // Allowance is lent without a coordinator, which then meets the silent hosts and a restarted matcher.

@@ -28,7 +28,8 @@ class HandOver {
   void OnShortestWay(Duration way) { way_ = std::max(way_, way); }
 
   Duration For(Time now, Duration allowed) const {
-    const Duration least = 2 * std::max(way_, way_to_room_) < allowed ? kWaitForACore : kLeast;
+    const Duration affordable = std::clamp((allowed - kTooShortToSpare) / 8, kLeast, kWaitForACore);
+    const Duration least = 2 * std::max(way_, way_to_room_) < allowed ? affordable : kLeast;
     const Duration usual =
         std::max(least, std::clamp(allowed / 40, kLeast, kMost) + kLateTimersAllowedFor * timers_.get());
     // What is kept back against lateness is taken from the baseline's time, of which a long way leaves
@@ -47,6 +48,8 @@ class HandOver {
   static constexpr Duration kLeast = FromMillis(1.5);
   // Even a quiet machine makes a thread wait for another's turn to end, and gives no warning.
   static constexpr Duration kWaitForACore = FromMillis(4);
+  // Below 50 ms, each millisecond of that costs about 1% of what depth gains.
+  static constexpr Duration kTooShortToSpare = FromMillis(18);
   static constexpr Duration kMost = FromMillis(20);
   static constexpr Duration kScarce = FromMillis(60);
   // On a machine that stalls, one response can meet several delays.

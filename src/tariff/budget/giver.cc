@@ -219,8 +219,11 @@ void Giver::OnHolding(Time now, const wire::Holding& holding) {
   if (holding.epoch() == Number(office_.epoch) && holding.serial() >= account.acknowledged &&
       holding.serial() <= serial_) {
     const double usable = holding.has_usable_floor() ? holding.usable_floor() : holding.held().floor();
-    const double lent =
-        usable < account.first_entry / 2 ? Within(account.first_entry - holding.bequeathed(), 1) : 0;
+    // Only an earlier planner of this cap can have lent it.
+    const bool inherits = Number(office_.epoch) >= cap_.since();
+    const double lent = inherits && usable < account.first_entry / 2
+                            ? Within(account.first_entry - holding.bequeathed(), 1)
+                            : 0;
     if (account.inherited) PassOn(now, account, account.borrowed + lent);
     Acknowledge(now, account);
   }

@@ -388,8 +388,10 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     directory_.OnLists(peer, message.matcher_lists());
     return Place();
   }
-  // The coordinators drop the arrivals of a matcher that they have yet to hear of.
-  if (from_host && message.has_read_request() && now > started_at_ + kReportPeriod) ReportArrival(now, peer);
+  // A matcher that is starting names its first hosts in its own reports.
+  if (from_host && message.has_read_request() && !peer.beat.serving() &&
+      now > started_at_ + 4 * kReportPeriod)
+    ReportArrival(now, peer);
   if (!message.has_beat()) return OnUplinkMessage(now, peer, message);
   if (from_host || peer.Is(wire::Hello::GATEWAY)) orders_.OnBeat(now, peer);
   if (from_host) AnnounceAndReport(now);

@@ -191,7 +191,7 @@ TEST(KnownBug, ARegionWhoseShortCallersSurgeGetsItsBudgetLate) {
   const double brief = WestsLanesSoonAfterASurgeThatGives(25ms);
   EXPECT_GT(patient, 1.5);
   EXPECT_GT(brief, 0.7 * patient);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(brief, 0.85 * patient), "brief");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(brief, 0.95 * patient), "brief");
 }
 
 // Baselines take nine tenths of both regions.

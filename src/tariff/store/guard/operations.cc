@@ -82,7 +82,7 @@ absl::Status CheckReplaces(const std::string& database, const std::filesystem::p
 // A member that is starting cannot yet say what its disk holds, or whom it shared that with. On a busy
 // machine it does not even listen at first.
 absl::StatusOr<std::vector<MemberStatus>> AwaitStarted(const StoreAccess& access) {
-  const auto starts = [missing_from = Now() + 3s](const MemberStatus& member) {
+  const auto starts = [missing_from = Now() + 10s](const MemberStatus& member) {
     return member.report.ok() ? member.report->phase() == Report::STARTING : Now() < missing_from;
   };
   for (const Time limit = Now() + kPatience; Now() < limit; std::this_thread::sleep_for(100ms)) {

@@ -1,6 +1,6 @@
 # A standby's price flooded its hosts
 
-- **Found by** a trace of the matchers' prices in `accelerators`, whose share swung between 0.73 and 0.94 while one region carried two. We had [put that down](../shared-calls.md) to thin calls.
+- **Found by** a trace of the matchers' prices in `accelerators`, whose share swung between 0.73 and 0.94 while one region carried two. We had put that down to thin calls (`journal/shared-calls.md`).
 - **Cause.** A few far requests were hedged to the standby. It set that trickle against all of the hosts, so its price fell to under a thousandth of the owner's. A host took its price from the last request, and
   so bought every step of its whole queue. That delayed baselines, and brought more hedges.
 - **Fix.** A host takes its price from the matcher that sends most of its work. A lead of 8, 64 or 1,000 requests gave the same share, and the shortest follows a takeover soonest.

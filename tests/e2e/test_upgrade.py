@@ -190,3 +190,24 @@ def test_new_nodes_beside_an_old_cell_get_its_allowance_only_once_that_is_retire
         fleet.tariff("retire", "east-0/allowance")
         wait_for(lambda: allowance() > 0.85, "the new host's whole allowance")
         assert reserved(fleet) == {"central", "west"}
+
+
+def test_no_product_is_added_while_a_cell_would_rank_it_as_default(tmp_path):
+    ads = tmp_path / "ads.toml"
+    ads.write_text(
+        'format = 1\nproduct = "ads"\n'
+        "scorers.light.item_cost_us = 15\ndepths.quick.stages = [{ light = 100 }]\n"
+    )
+    with closing(Fleet(tmp_path, SMALL_FLEET, program=RELEASES["0.3.0"])) as fleet:
+
+        def add():
+            return fleet.tariff("policy", "apply", ads, "--force", check=False)
+
+        upgrade_control(fleet)
+        assert add().returncode == 3
+        for region in ("east", "central"):
+            upgrade(fleet, serving_nodes(fleet, region))
+        wait_for(lambda: "west-0/matcher/0 may still run 0.3.0" in add().stderr, "the last old cell's name")
+        stop(serving_nodes(fleet, "west"))
+        fleet.tariff("retire", "west-0/matcher/0", "west-0/matcher/1")
+        wait_for(lambda: add().returncode == 0, "the product to be added")

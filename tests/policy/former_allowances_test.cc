@@ -80,6 +80,15 @@ TEST(FormerAllowances, LeaveTheirCellsInTheCensusForALaterCap) {
   EXPECT_THAT(CountedNames(state.census(0)), testing::Contains("west-0/matcher/1"));
 }
 
+TEST(FormerMatchers, AreKnownUntilEachIsRetiredOrAllHaveBeenHeard) {
+  wire::State state = Snapshot::Make(OldState()).value()->state();
+  Retire("west-0", state);
+  EXPECT_THAT(FormerMatchers(state), testing::Contains("west-1/matcher/0"));
+  EXPECT_THAT(FormerMatchers(state), testing::Each(testing::Not(testing::StartsWith("west-0/"))));
+  for (wire::Census& row : *state.mutable_census()) row.set_reached(state.version());
+  EXPECT_THAT(FormerMatchers(state), testing::IsEmpty());
+}
+
 TEST(FormerDrains, LastAsLongAsTheDrainOfTheFormerName) {
   wire::State old = OldState();
   old.mutable_policy()->add_drained("east/old/1");

@@ -9,6 +9,7 @@
 #include "tariff/admin/product_status.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
+#include "tariff/control/earlier_nodes.h"
 #include "tariff/control/openings.h"
 #include "tariff/policy/floors.h"
 #include "tariff/policy/products.h"
@@ -33,23 +34,6 @@ absl::Status StoreIsBehind() {
 wire::Model ParseModel(const std::string& bytes) {
   wire::Model model;
   return model.ParseFromString(bytes) ? model : wire::Model();
-}
-
-// A matcher of 0.4.0 would put such a host or cell back to work.
-absl::Status CheckDrainsAreHeeded(Time now, const ReportBook& reports, const wire::Policy& before,
-                                  const wire::Policy& after) {
-  for (const wire::CellReport* report : reports.Matchers(now)) {
-    if (report->heeds_unlisted_drains()) continue;
-    for (const std::string& name : after.unlisted_drains()) {
-      const bool runs =
-          name == report->cell() || (name.starts_with(report->region() + "/") && reports.MayRun(name));
-      if (!runs || std::ranges::count(before.unlisted_drains(), name) > 0) continue;
-      return absl::FailedPreconditionError(absl::StrCat(
-          "the matcher ", report->matcher(), " is of an earlier release, and keeps ", name,
-          " drained only while a cell lists it; upgrade the matchers, or stop ", name, " first"));
-    }
-  }
-  return absl::OkStatus();
 }
 
 }  // namespace
@@ -216,6 +200,8 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
   reports_.Fill(now, view);
   if (absl::Status known = CheckMatchers(current->policy(), view, change.request); !known.ok())
     return Reject(now, *current, known);
+  if (absl::Status known = CheckProductsAreKnown(current->state(), view, *policy); !known.ok())
+    return fresh ? Reject(now, *current, known) : ReadAndAttempt(now);
   if (!quorum_.CanRelease(now)) {
     return Finish(
         now, absl::UnavailableError("the coordinator hears too few others: a change needs half of them"));

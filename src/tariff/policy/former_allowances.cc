@@ -120,6 +120,16 @@ void CountFormerCells(wire::State& state) {
   }
 }
 
+std::vector<std::string> FormerMatchers(const wire::State& state) {
+  std::vector<std::string> names;
+  for (const wire::Census& row : state.census()) {
+    for (const wire::Census::Matcher& matcher : row.matchers()) {
+      if (row.reached() == 0 && matcher.lanes() == 0) names.push_back(matcher.name());
+    }
+  }
+  return names;
+}
+
 void RescaleFormerAllowances(const wire::Policy& before, wire::State& after) {
   for (wire::Cap& cap : *after.mutable_caps()) {
     const auto is_former = [](const wire::Floors::Entry& entry) { return !entry.heirs().empty(); };

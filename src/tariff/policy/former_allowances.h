@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "tariff/wire/state.pb.h"
 
@@ -16,6 +17,8 @@ void ReserveFormerAllowances(wire::State& state);
 
 // Enters their matchers in the census, so that the others make up for any cap that begins later.
 void CountFormerCells(wire::State& state);
+// Those of them that the census does not yet show as upgraded or retired.
+std::vector<std::string> FormerMatchers(const wire::State& state);
 
 // Those cells hear of no new figure, so their floors keep their lanes, and may be over a whole cap.
 void RescaleFormerAllowances(const wire::Policy& before, wire::State& after);

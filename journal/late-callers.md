@@ -97,3 +97,12 @@ We chose that slope against that test: 3.3 ms at 40 still failed it, and 2.7 pas
 
 One test changed. `WarmHosts.OfARegionThatReturnsCold*` compared two runs' loyalty on one seed,
 within 0.05. The difference has a mean of 0.00 and a deviation of 0.046 over 32 seeds, of which six failed. It is now the mean of eight seeds, within 0.04.
+
+## Real runs with that slack
+
+[The results](../docs/results.md#the-main-job) have three runs each of `bidder` and `fast_cards_20ms`. Of 4.5 million answers, 55 were late by no more than their caller's longest stall.
+One more was 3.8 ms late beside a stall of 3.3. Its site's callers handed over nothing in the 5.4 ms before it, and then several answers at once. That fits two stalls in a row, but we have no trace of it.
+
+An independent load generator and checker then ran three times, with three products at 50 ms, through the library, the proxy and stock gRPC. Operators made changes, and there were no faults.
+Light tests ran on the machine's other cores. Two runs had no late answer in 72,495. The third had 9 in 29,110, all within 20 ms, beside a moment in which a core ran nothing at all.
+Such stalls lasted up to 44 ms. The runs also refused 13, 3 and 23 requests with budget to spare, and stalls excuse only 20 of those.

@@ -208,6 +208,14 @@ TEST(UnrunRequests, BeyondTheirShareTakeNoOtherRegionsBudget) {
 
 // Each product has its own hosts. The feed's baselines take a third of the cap, and the flood's would take
 // over all.
+int64_t RefusedBesideTheFlood(Trial& trial) {
+  trial.run().Finish();
+  return std::ranges::count_if(trial.records(), [](const RecordRow& row) {
+    return row.request.due > 4s && row.request.surface != kFlood &&
+           row.outcome != RecordRow::Outcome::kAnswered;
+  });
+}
+
 int64_t RefusedBesideAFloodedProduct(const sim::Options& options, double value = 1) {
   Trial trial(Script(10s, absl::StrCat(R"(
       fleet_budget = 0.3
@@ -220,11 +228,7 @@ int64_t RefusedBesideAFloodedProduct(const sim::Options& options, double value =
       classes.two = { lanes = 4, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["ads"] }
       regions.east = { hosts = { one = 1, two = 2 }, rate = 2500 })")),
               options);
-  trial.run().Finish();
-  return std::ranges::count_if(trial.records(), [](const RecordRow& row) {
-    return row.request.due > 4s && row.request.surface != kFlood &&
-           row.outcome != RecordRow::Outcome::kAnswered;
-  });
+  return RefusedBesideTheFlood(trial);
 }
 
 TEST(UnrunRequests, TakeNoOtherProductsBudget) {
@@ -235,6 +239,22 @@ TEST(UnrunRequests, TakeNoOtherProductsBudget) {
 TEST(CheapRequests, TakeNoBudgetFromAnotherProductsBaselines) {
   // Of 1,800.
   EXPECT_LT(RefusedBesideAFloodedProduct({}, 0.001), 18);
+}
+
+// The idle hosts make two shards, and each small pool keeps to one of them.
+TEST(CheapRequests, TakeNoBudgetFromAProductAtAnotherMatcher) {
+  Trial trial(Script(8s, R"(
+      fleet_budget = 0.028
+      cell_hosts = 32
+      products = { feed = { salt = 1 }, ads = { salt = 2 }, idle = { salt = 3 } }
+      surfaces.feed = { product = "feed", share = 0.06, value_median = 1, value_sigma = 0.9 }
+      surfaces.flood = { product = "ads", share = 0.94, value_median = 0.001, value_sigma = 0.9 }
+      classes.two = { lanes = 4, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["feed"] }
+      classes.one = { lanes = 4, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["ads"] }
+      classes.rest = { lanes = 4, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["idle"] }
+      regions.east = { hosts = { one = 4, two = 4, rest = 24 }, rate = 5000 })"));
+  // Of 1,200.
+  EXPECT_LT(RefusedBesideTheFlood(trial), 12);
 }
 
 // West's requests are worth more, and East's baselines take a third of the budget.

@@ -84,17 +84,28 @@ double PartAfterALoss(std::span<const Claim> regions, size_t own) {
 
 // Floors that cannot move yet come first, if `above_floors`, then baselines, and then depth.
 std::vector<double> DivideAmong(double pool, std::span<const Giver::Bidder> bidders, bool above_floors) {
-  std::vector<Claim> claims;
-  claims.reserve(bidders.size());
+  std::vector<double> parts;
+  double need = 0;
   for (const Giver::Bidder& bidder : bidders) {
-    const double held = above_floors ? bidder.floor : 0;
-    claims.push_back({bidder.need, held, std::min(std::max(held, kFloorMargin * bidder.need), bidder.most)});
+    parts.push_back(above_floors ? bidder.floor : 0);
+    need += bidder.need;
   }
-  for (size_t m = 0; const double least : Divide(pool, claims)) {
-    claims[m] = {bidders[m].most, least, bidders[m].most};
-    ++m;
-  }
-  return Divide(pool, claims);
+  // `wish` gives a bidder's weight, and what it would be raised to.
+  const auto raise = [&](const auto& wish) {
+    std::vector<Claim> claims;
+    claims.reserve(bidders.size());
+    for (size_t m = 0; m < bidders.size(); ++m) {
+      const auto [weight, wanted] = wish(bidders[m]);
+      claims.push_back({weight, parts[m], std::min(std::max(parts[m], wanted), bidders[m].most)});
+    }
+    parts = Divide(pool, claims);
+  };
+  // Needs that do not fit get equal parts, or a flood at one matcher would shut out another's products.
+  if (need > pool && pool > 0)
+    raise([&](const auto& it) { return std::pair(1.0, std::min(need / pool, kHeadroom) * it.need); });
+  raise([](const auto& it) { return std::pair(it.need, kFloorMargin * it.need); });
+  raise([](const auto& it) { return std::pair(it.most, it.most); });
+  return parts;
 }
 
 }  // namespace

@@ -11,8 +11,11 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { bytes = $$2 * 1024 } \
         jobs = int(bytes / 1.5e9); print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 
 compile = cmake --build $(1) --parallel $(JOBS)
-# Some tests run several processes each.
-ctest = ctest --test-dir $(1) --parallel $$(( $(JOBS) / 2 + 1 )) --output-on-failure --timeout 1200
+# Simulations may fill the machine. Some other tests run several processes each, in real time.
+SIMULATIONS = ^(budget|check|control|failures|handoff|learn|sim|stage)_test$$
+ctest = ctest --test-dir $(1) --output-on-failure --timeout 1200
+simulations = $(ctest) --parallel $(JOBS) --label-regex '$(SIMULATIONS)'
+other_tests = $(ctest) --parallel $$(( $(JOBS) / 2 + 1 )) --label-exclude '$(SIMULATIONS)'
 # These start whole fleets, so each gets this many cores.
 FLEET_CORES = 8
 pytest = TARIFF_BIN_DIR=$(abspath $(BUILD))/bin $(PYTHON) -m pytest tests/e2e --numprocesses $$(( $$(nproc) / $(FLEET_CORES) ))
@@ -46,7 +49,8 @@ run: programs ## Run a four-region fleet with traffic on this machine, until Ctr
 	@exec $(BUILD)/bin/tariff demo
 
 test: everything ## Run the unit, simulation and end-to-end tests
-	$(call ctest,$(BUILD))
+	$(call simulations,$(BUILD))
+	$(call other_tests,$(BUILD))
 	$(pytest) -m 'not faults and not install and not upgrade' --dist loadfile
 
 test-faults: programs ## Run the fault scenarios on real processes; wants 8 idle cores
@@ -63,7 +67,8 @@ test-upgrade: FLEET_CORES = 4
 
 test-asan test-tsan: test-%: $(BUILD)-%/build.ninja ## Run the C++ tests under the address and undefined, or the thread, sanitizer
 	$(call compile,$(BUILD)-$*)
-	$(SANITIZER_OPTIONS) $(call ctest,$(BUILD)-$*) $(SKIP_$*)
+	$(SANITIZER_OPTIONS) $(call simulations,$(BUILD)-$*) $(SKIP_$*)
+	$(SANITIZER_OPTIONS) $(call other_tests,$(BUILD)-$*)
 
 fuzz: $(BUILD)-fuzz/build.ninja ## Run each fuzzer for FUZZ_SECONDS
 	$(SANITIZER_OPTIONS) FUZZ_SECONDS=$(FUZZ_SECONDS) $(call compile,$(BUILD)-fuzz) --target fuzz
@@ -110,7 +115,7 @@ SANITIZER_OPTIONS = ASAN_OPTIONS=detect_container_overflow=0 UBSAN_OPTIONS=print
 # These long simulations run on one thread.
 SKIP_tsan = --label-exclude 'control_test|failures_test' --exclude-regex '^(Naive|Rivals|StoppedRouters|StalePrices)\.|RegainTheirLiftOverSeeds'
 # These repeat one simulation on many seeds, for ten minutes each.
-SKIP_asan = --exclude-regex 'BaselinesThatAlmostFillADividedBudget|ASoundRequestThatMeetsThreeHosts|RegainTheirLiftOverSeeds'
+SKIP_asan = --exclude-regex 'BaselinesThatAlmostFillADividedBudget|ASoundRequestThatMeetsThreeHosts|ThatTheyHadSentAbroad|RegainTheirLiftOverSeeds'
 SANITIZE_asan = address,undefined
 SANITIZE_tsan = thread
 SANITIZE_fuzz = address,undefined,fuzzer-no-link

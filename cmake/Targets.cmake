@@ -25,7 +25,7 @@ function(tariff_grpc_service target name)
   target_link_libraries(${target} PUBLIC PkgConfig::GRPC)
 endfunction()
 
-# A GoogleTest program of the sources in the current folder.
+# A GoogleTest program of the sources in the current folder, which may set `test_properties`.
 function(tariff_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name} ${sources})
@@ -35,7 +35,7 @@ function(tariff_test name)
     TARIFF_SOURCE_DIR="${PROJECT_SOURCE_DIR}" TARIFF_BIN_DIR="${CMAKE_BINARY_DIR}/bin")
   target_link_libraries(${name} PRIVATE GTest::gmock_main ${ARGN})
   gtest_discover_tests(${name} NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-    PROPERTIES LABELS ${name})
+    PROPERTIES LABELS ${name} ${test_properties})
 endfunction()
 
 # Adds `target`, and those of our libraries that it links, to `libraries`.

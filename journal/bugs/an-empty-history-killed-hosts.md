@@ -6,6 +6,6 @@
 - **Fix.** At the load, a forked child runs the model with its open inputs empty: each set of up to three, or else each alone and all together. Empty lists are the request's error unless the child survives and gets repeatable scores.
   A server cannot be tried so, and gets none, as in 0.4.0.
 - **Not chosen.** A list of unsafe operators would depend on the runtime's version. To reject all empty lists would fail new users of models that take them.
-- **What is left.** A model that empties a list itself, as by dropping padding, still crashes up to three hosts, as in 0.4.0.
+- **What was left.** [A model that empties a list itself](a-model-emptied-its-own-list.md) needed such a list of operators after all.
 - **Cost.** One fork for each load of a model with such an input.
 - **Test.** `test_an_empty_history_ends_no_host`.

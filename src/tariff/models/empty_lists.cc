@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "absl/strings/match.h"
 #include "tariff/models/made_up.h"
 
 namespace tariff::models {
@@ -40,9 +41,11 @@ bool HoldsInAChild(absl::FunctionRef<bool()> trial) {
   return status == 0;
 }
 
-// An error is harmless. Scores that change after another run come from memory that a kernel has left unset.
+// Any other error than a guard's is harmless. Scores that change after another run come from memory that a
+// kernel has left unset.
 bool Repeats(const MadeUp& emptied, const MadeUp& full) {
   const absl::StatusOr<std::vector<Exact>> before = emptied.Score();
+  if (absl::StrContains(before.status().message(), kTakesNoEmptyList)) return false;
   full.Score().IgnoreError();
   const absl::StatusOr<std::vector<Exact>> after = emptied.Score();
   const auto same = [](Exact a, Exact b) { return a == b || (std::isnan(a) && std::isnan(b)); };

@@ -10,6 +10,7 @@
 #include "absl/strings/str_cat.h"
 #include "references.pb.h"
 #include "tariff/disk/files.h"
+#include "tariff/models/onnx/empty_guards.h"
 #include "tariff/models/onnx/onnx_model.h"
 
 namespace tariff::models {
@@ -67,9 +68,9 @@ class OnnxFile final : public ModelSource {
   }
 
   absl::StatusOr<std::unique_ptr<Model>> Load() override {
-    const absl::StatusOr<std::string> bytes = ReadFile(file_, kMostModelBytes);
+    absl::StatusOr<std::string> bytes = ReadFile(file_, kMostModelBytes);
     if (!bytes.ok()) return bytes.status();
-    if (absl::Status read = ReadReferences(*bytes); !read.ok()) return read;
+    if (absl::Status read = ReadAndGuard(*bytes); !read.ok()) return read;
     return external_.empty() ? LoadOnnxBytes(*bytes, classes_) : LoadCopy(*bytes);
   }
 
@@ -81,7 +82,7 @@ class OnnxFile final : public ModelSource {
                         ";");
   }
 
-  absl::Status ReadReferences(const std::string& bytes) {
+  absl::Status ReadAndGuard(std::string& bytes) {
     external_.clear();
     references::Model model;
     if (!model.ParseFromString(bytes) || !model.has_graph())
@@ -92,6 +93,7 @@ class OnnxFile final : public ModelSource {
       if (location.empty() || location.is_absolute() || *location.begin() == "..")
         return absl::InvalidArgumentError("its external data lies outside its folder: " + location.string());
     }
+    if (AddEmptyGuards(model)) model.SerializeToString(&bytes);
     return absl::OkStatus();
   }
 

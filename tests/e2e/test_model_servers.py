@@ -217,6 +217,54 @@ def test_after_a_stall_the_checked_version_serves_and_a_refused_one_does_not(sho
     assert shop.host_log(0).count("is loaded") == 1
 
 
+def test_a_refused_version_is_checked_again_only_with_short_runs(shop, server):
+    shop.describe(server.scorer("first"))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    server.versions = server.versions | {"4": lambda scores: scores * np.nan}
+    shop.await_log("its earlier model stays")
+    lengths = []
+    server.on_call = lambda _, texts, __: lengths.append(len(texts))
+    wait_for(lambda: lengths.count(1) > 2)
+    assert max(lengths) < LARGEST_BATCH
+
+
+def test_a_server_that_is_slower_after_a_stall_passes_its_checks(shop, server):
+    shop.describe(server.scorer("first", 'version = "3"\nbatch_items = 8'))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    stalled = threading.Event()
+
+    def slower(_request, texts, context):
+        if b"stall" in texts:
+            stalled.set()
+            wait_for(lambda: not context.is_active())
+        time.sleep(0.1 * len(texts))
+
+    server.on_call = slower
+    wait_for(lambda: shop.call([1], x=[0, 0], text=["stall"]) and stalled.is_set())
+    shop.await_log("has passed its checks again")
+
+
+def test_a_server_that_hangs_in_a_check_delays_no_other_servers_model(shop, server, messages):
+    other = Server(messages, f"{shop.ip}:8002")
+    calls, mended = [], threading.Event()
+    other.on_call = lambda _, __, context: calls.append(context) or mended.wait()
+    other.start()
+    try:
+        shop.describe(server.scorer("first"))
+        shop.start_with(TWO_SCORERS)
+        shop.await_ready()
+        shop.describe(server.scorer("first") + other.scorer("second"))
+        wait_for(lambda: calls)
+        server.versions = server.versions | {"4": lambda scores: scores}
+        shop.await_log("is loaded", 2)
+        assert calls[0].is_active(), "the host waited for the other server"
+    finally:
+        mended.set()
+        other.stop()
+
+
 def test_a_host_that_is_paused_in_a_retry_stops_no_other(shop, server):
     shop.describe(server.scorer("first"))
     host = shop.start_with(ONE_SCORER)

@@ -15,7 +15,6 @@ import pytest
 from pytest import approx
 
 from harness import BIN, ROOT, loopback_address, wait_for
-from known_bug import known_bug, promise
 from model_fleet import ONE_SCORER, TWO_SCORERS, ModelFleet, api  # noqa: F401
 
 if not (BIN / "tariff-host-onnx").exists() and not os.environ.get("CI"):
@@ -160,6 +159,9 @@ def test_a_division_by_zero_is_its_requests_error(switch, operator, score, kind,
     ([1, "n", 2], [1, "h"], [1, "n"], [1, -1], 5),
     (["n", 2], ["h"], ["n"], [-1], 1),
     (["n", 2], [1, "h"], ["n"], [-1], 0),
+    ([1, "n", 2], [3], [1, "n"], [1, -1], 3),
+    (["b", "n", 2], [2, 2], ["b", "n"], [1, -1], 4),
+    ([1, "n", 2], ["h"], [1, "n"], [1, -1], 5),
 ], ids=str)
 def test_a_list_and_its_context_fill_inputs_of_any_layout(switch, items, user, scores, reshaped, history):
     fleet = switch(models.above_the_mean(items, user, scores, reshaped), "listwise = true")
@@ -184,12 +186,13 @@ def test_a_history_and_its_weights_share_a_length_of_their_own(switch, keys):
         assert fleet.scores(IDS, context, x=IDS) == {item: item + length for item in IDS}
 
 
-@pytest.mark.parametrize("items, length", [("n", "h"), (None, None)])
-def test_a_history_is_not_repeated_though_made_up_ids_are_only_padding(switch, items, length):
+@pytest.mark.parametrize("items, length, keys",
+                         [("n", "h", ""), (None, None, ""), ("n", "h", "batch_items = 2")])
+def test_a_history_is_not_repeated_though_made_up_ids_are_only_padding(switch, items, length, keys):
     nodes = [models.node("Gather", ["table", "seen"], ["each"]), models.node("ReduceSum", ["each"], ["sum"]),
              models.node("Add", ["x", "sum"], ["y"])]
     ports = [("x", T.FLOAT, [items]), ("seen", T.INT64, [length])], [("y", T.FLOAT, [items])]
-    fleet = switch(models.model(nodes, *ports, table=np.array([0, 0, 1], np.float32)))
+    fleet = switch(models.model(nodes, *ports, table=np.array([0, 0, 1], np.float32)), keys)
     for count in (1, 5):
         assert fleet.scores(IDS, {"seen": [2] * count}, x=IDS) == {item: item + count for item in IDS}
 
@@ -203,10 +206,49 @@ def test_a_context_is_repeated_for_a_model_whose_rows_are_independent(switch, us
     assert fleet.scores(IDS, {"user": [2.0, -1.0]}, x=X) == LINEAR
 
 
-@known_bug("made-up items that are all alike do not show that the items come before the batch")
 def test_a_model_whose_items_come_first_gets_whole_lists_though_it_has_a_sample(switch):
     fleet = switch(models.product_with_the_mean(["item", "list"]), "sample.x = 1\nlistwise = true")
-    promise(fleet.scores(IDS, x=IDS) == {7: 56, 8: 64, 9: 72}, "the list's own scores")
+    assert fleet.scores(IDS, x=IDS) == {7: 56, 8: 64, 9: 72}
+
+
+@pytest.mark.parametrize("axes", [["list", "item"], ["item", "list"]], ids=str)
+@pytest.mark.parametrize("flat", [False, True])
+def test_lists_are_whole_though_only_some_values_show_their_effect(switch, axes, flat):
+    """An item gains the user's number, and whatever its list's items have above 5."""
+    nodes = [models.node("Sub", ["x", "five"], ["less"]), models.node("Relu", ["less"], ["above"]),
+             models.node("ReduceSum", ["above", "axis"], ["sum"]),
+             models.node("Sum", ["x", "sum", "user"], ["all"]),
+             models.node("Reshape", ["all", "shape"], ["y"])]
+    inputs = [("x", T.FLOAT, axes), ("user", T.FLOAT, [1 if it == "item" else it for it in axes])]
+    model = models.model(nodes, inputs, [("y", T.FLOAT, ["rows"] if flat else axes)], five=np.float32(5),
+                         axis=[axes.index("item")], shape=[-1] if flat else [0, 0])
+    fleet = switch(model, "listwise = true")
+    for _ in range(2):
+        assert fleet.scores(IDS, {"user": [10]}, x=[1, 2, 3]) == {7: 11, 8: 12, 9: 13}
+        assert fleet.scores([7], {"user": [10]}, x=[7]) == {7: 19}
+        assert fleet.scores(IDS, {"user": [10]}, x=[1, 2, 9]) == {7: 15, 8: 16, 9: 23}
+
+
+def that_rejects_zeros(nodes, inputs, output):
+    """Its nodes make `own`, which a whole division of `x` by itself leaves as it is."""
+    nodes += [models.node("Div", ["x", "x"], ["ones"]), models.node("Mul", ["own", "ones"], ["all"]),
+              models.node("Reshape", ["all", "shape"], ["y"])]
+    ports = [(name, T.INT64, shape) for name, shape in inputs.items()], [("y", T.INT64, [output])]
+    return models.model(nodes, *ports, shape=[-1], one=[1])
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="only there is a division by zero an error")
+class TestAModelThatTakesNoMadeUpItems:
+    @pytest.mark.parametrize("keys", ["listwise = true", ""])
+    def test_gets_whole_lists(self, shop, keys):
+        nodes = [models.node("ReduceSum", ["x", "one"], ["sum"]), models.node("Add", ["x", "sum"], ["own"])]
+        serve(shop, that_rejects_zeros(nodes, {"x": ["b", "n"]}, "rows"), keys)
+        assert shop.scores(IDS, x=IDS) == {7: 31, 8: 32, 9: 33}
+
+    def test_gets_its_history_once(self, shop):
+        nodes = [models.node("ReduceSum", ["seen"], ["sum"]), models.node("Add", ["x", "sum"], ["own"])]
+        serve(shop, that_rejects_zeros(nodes, {"x": ["n", "width"], "seen": ["h"]}, "n"))
+        assert shop.scores(IDS, {"seen": [10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
 
 
 def with_ten_positions():
@@ -253,6 +295,23 @@ def test_an_empty_history_ends_no_host(shop, operator, gates):
         assert "gets an empty list from user" in error.details()
     assert host.poll() is None
     assert shop.scores(IDS, {"user": [1.0, 2.0]}, x=X) == usual
+
+
+@pytest.mark.parametrize("operator, gates, steps", [
+    ("GRU", 3, [-1, 1, 1]), ("RNN", 1, [-1, 1, 1]), ("LSTM", 4, [1, -1, 1]), ("Einsum", 1, [-1, 1, 1])])
+def test_a_list_that_a_model_empties_itself_is_its_requests_error(switch, operator, gates, steps):
+    fragile = models.node(operator, ["steps", "w", "w"], ["all", "last"], hidden_size=1)
+    if operator == "Einsum":
+        fragile = models.node(operator, ["steps", "steps"], ["last"], equation="sij,sjk->ik")
+    nodes = [models.node("Cast", ["user"], ["real"], to=T.BOOL),
+             models.node("Compress", ["user", "real"], ["kept"]),
+             models.node("Reshape", ["kept", "shape"], ["steps"]), fragile,
+             models.node("ReduceSum", ["last"], ["taste"], keepdims=0),
+             models.node("Sign", ["taste"], ["sign"]), models.node("Add", ["x", "sign"], ["y"])]
+    ports = [("x", T.FLOAT, ["n"]), ("user", T.FLOAT, [2])], [("y", T.FLOAT, ["n"])]
+    fleet = switch(models.model(nodes, *ports, w=np.ones((1, gates, 1), np.float32), shape=steps))
+    assert f"{operator} takes no empty list" in fleet.error(IDS, {"user": [0, 0]}, x=IDS)
+    assert fleet.scores(IDS, {"user": [1, 0]}, x=IDS) == {7: 8, 8: 9, 9: 10}
 
 
 def test_a_sample_warms_up_a_model_that_rejects_made_up_values(switch):

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/models/rival_layout.h"
 
 namespace tariff::models {
 namespace {
@@ -121,6 +122,18 @@ void Mapping::FindItemAxis() {
   fixed_items_ = static_cast<int>(axis_ == 1 && scores[1] > 0 ? scores[1] : longest);
 }
 
+bool Mapping::HasItems(const Port& port) const {
+  const int64_t length = DimensionOf(port, axis_);
+  return fixed_items_ > 0 ? length == fixed_items_ : length < 0;
+}
+
+// As a user of [3] does, beside items of [1, ?, 3].
+bool Mapping::LacksBatch(const Port& port) const {
+  return axis_ == 1 && std::ranges::none_of(model_->signature().inputs, [&](const Port& other) {
+           return HasItems(other) && DimensionOf(other, 0) == DimensionOf(port, 0);
+         });
+}
+
 absl::Status Mapping::AddInput(const Port& port, bool own_length) {
   if (port.type == Element::kOther)
     return Invalid("the input '", port.name, "' is no tensor of plain numbers or strings");
@@ -129,13 +142,13 @@ absl::Status Mapping::AddInput(const Port& port, bool own_length) {
   if (const auto unknown = std::ranges::find_if(input.features, IsUnknownBuiltIn);
       unknown != input.features.end())
     return Invalid(*unknown, " is none of $id, $user_id, $surface, $features and $mask");
-  const int64_t length = DimensionOf(port, axis_);
-  const std::optional<Input> read =
-      ReadAs(input, axis_, fixed_items_ > 0 ? length == fixed_items_ : length < 0);
+  std::optional<Input> read = LacksBatch(port) ? ReadAs(input, 0, false) : std::nullopt;
+  if (!read) read = ReadAs(input, axis_, HasItems(port));
   if (!read)
     return Invalid("the input ", Describe(port), " may leave only one dimension open beside the items'");
   // Several features fill each row side by side, and whole lists would lie end to end.
-  const std::optional<Input> once = input.features.size() == 1 ? ReadAs(input, axis_, false) : std::nullopt;
+  const std::optional<Input> once =
+      input.features.size() == 1 && !LacksBatch(port) ? ReadAs(input, axis_, false) : std::nullopt;
   as_context_.push_back(once && (own_length || fixed_items_ > 0) && model_->signature().inputs.size() > 1
                             ? std::make_unique<Input>(*once)
                             : nullptr);
@@ -187,6 +200,8 @@ absl::StatusOr<Feed> Mapping::FindFeed(const v1::RankRequest& request, v1::Candi
                      absl::StrJoin(input.features, ", "), ", which may crash this model");
     }
   }
+  if (rival_ == nullptr) return feed;
+  if (absl::Status added = rival_->AddFeed(request, candidates, feed); !added.ok()) return added;
   return feed;
 }
 
@@ -199,12 +214,25 @@ bool Mapping::TakesAllOf(const Mapping& other) const {
          (takes_empty_lists_ || !other.takes_empty_lists_);
 }
 
+bool Mapping::HasLayoutsOf(const Mapping& other) const {
+  const auto same = [](const Mapping& a, const Mapping& b) {
+    const auto exists = [](const auto& input) { return input != nullptr; };
+    return a.axis_ == b.axis_ && std::ranges::equal(a.as_context_, b.as_context_, {}, exists, exists);
+  };
+  if (rival_ == nullptr || other.rival_ == nullptr) return rival_ == other.rival_ && same(*this, other);
+  return same(*this, other) && same(rival_->mapping(), other.rival_->mapping());
+}
+
 bool Mapping::Joins(const Feed& first, const Feed& second) const {
   return !whole() && axis_ == 0 && std::ranges::all_of(first.inputs, &Input::per_item) &&
          first.inputs == second.inputs && first.widths == second.widths;
 }
 
 absl::Status Mapping::Score(std::span<const Rows> rows, Time due) const {
+  return rows.front().feed->rival ? rival_->Score(*this, rows.front(), due) : ScoreInOwnLayout(rows, due);
+}
+
+absl::Status Mapping::ScoreInOwnLayout(std::span<const Rows> rows, Time due) const {
   if (listwise()) {
     const auto items = static_cast<int>(rows.front().positions.size());
     if (fixed_items_ == 0 || items <= fixed_items_) return Run(rows, items, due);

@@ -13,6 +13,8 @@
 
 namespace tariff::models {
 
+class RivalLayout;
+
 // One way to fill an input of a model.
 struct Input {
   Port port;
@@ -33,6 +35,8 @@ struct Feed {
   std::vector<std::vector<Column>> columns;
   // By input: the sum of its columns' widths.
   std::vector<int> widths;
+  // The same for the mapping's rival, if that may be right.
+  std::shared_ptr<const Feed> rival;
 };
 
 // Some of one request's candidates, and where their scores go.
@@ -77,15 +81,20 @@ class Mapping {
 
   // Until then, an empty list is its request's error.
   void AllowEmptyLists() { takes_empty_lists_ = true; }
+  void set_rival(std::shared_ptr<RivalLayout> rival) { rival_ = std::move(rival); }
 
   // As FindColumn, for all inputs.
   absl::StatusOr<Feed> FindFeed(const v1::RankRequest& request, v1::Candidates& candidates) const;
   // Whether it is sure to fit every request that `other` fits, if both have the same features.
   bool TakesAllOf(const Mapping& other) const;
+  // For another mapping of the same model.
+  bool HasLayoutsOf(const Mapping& other) const;
   // Whether the two may share a run.
   bool Joins(const Feed& first, const Feed& second) const;
   // Scores rows whose feeds all join, in as few runs as it can. For any thread.
   absl::Status Score(std::span<const Rows> rows, Time due) const;
+  // The same, without asking its rival.
+  absl::Status ScoreInOwnLayout(std::span<const Rows> rows, Time due) const;
 
  private:
   Mapping(ScorerSpec spec, std::shared_ptr<Model> model) : spec_(std::move(spec)), model_(std::move(model)) {}
@@ -93,6 +102,8 @@ class Mapping {
   bool listwise() const { return spec_.listwise.value_or(false); }
   absl::Status PickOutput();
   void FindItemAxis();
+  bool HasItems(const Port& port) const;
+  bool LacksBatch(const Port& port) const;
   absl::Status AddInput(const Port& port, bool own_length);
   Tensor Fill(size_t index, std::span<const Rows> rows, int items) const;
   absl::Status Run(std::span<const Rows> rows, int items, Time due) const;
@@ -107,6 +118,7 @@ class Mapping {
   // 0 if the model takes any number.
   int fixed_items_ = 0;
   bool takes_empty_lists_ = false;
+  std::shared_ptr<RivalLayout> rival_;
 };
 
 }  // namespace tariff::models

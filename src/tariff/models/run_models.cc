@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
+#include <map>
 #include <thread>
 
 #include "absl/strings/str_split.h"
@@ -67,6 +70,10 @@ absl::Status RunModelHost(HostOptions options, const fs::path& folder, FileOpene
   const auto shelf = std::make_shared<Shelf>(folder, open);
   if (absl::Status started = AwaitStart(*shelf); !started.ok()) return started;
 
+  std::map<std::string, asio::thread_pool> servers;
+  shelf->set_runner([&](const std::string& server, const std::function<void()>& look) {
+    asio::post(servers.try_emplace(server, 1).first->second, look);
+  });
   absl::Notification stopping;
   std::thread follower([&] {
     const absl::Duration step = absl::FromChrono(Shelf::kLookPeriod) / kAlarmsALook;

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/models/warm_up.h"
 #include "tariff/net/grpc_channel.h"
 #include "tariff/net/loop.h"
 #include "tariff/wire/inference.pb.h"
@@ -136,7 +137,7 @@ class Patience {
     until_ = now + kLongestRun;
   }
 
-  // A first run may compile the model. But one thread checks all of a host's models, so a server that has
+  // A first run may compile the model. But one thread checks all of a server's models, so one that has
   // hung gets little more than it has ever needed, until it has been seen to restart or change.
   Duration OfACheck() {
     const std::lock_guard lock(mutex_);
@@ -253,11 +254,12 @@ class ServedModel final : public Model {
     request.set_model_version(scouts ? "" : Version());
     const Time began = Now();
     const Duration patience = patience_->At(began);
-    const Duration timeout = due == kNever
-                                 ? patience_->OfACheck()
-                                 : std::min(std::clamp(due - began, {}, kLongestRun) + patience, kLongestRun);
+    const Duration timeout =
+        due == kNever ? std::clamp(2 * kTrialGrowth * longest_check_, patience_->OfACheck(), kLongestRun)
+                      : std::min(std::clamp(due - began, {}, kLongestRun) + patience, kLongestRun);
     auto response = Ask<inference::InferResponse>(spec_, "ModelInfer", request, timeout);
     if (response.ok()) patience_->OnAnswer(Now() - began);
+    if (response.ok() && due == kNever) longest_check_ = std::max(longest_check_, Now() - began);
     if (response.ok() && IsOwn(response->model_version())) return response;
     // The server ends a call at the same deadline, by a clock that may be a little ahead.
     const bool timed_out = !response.ok() && Now() - began > timeout - patience / 10;
@@ -278,6 +280,8 @@ class ServedModel final : public Model {
   const Signature signature_;
   const std::vector<std::string> listed_;
   const std::shared_ptr<Patience> patience_;
+  // Only for the thread that checks it. A server that answers has not hung, and its next run may be larger.
+  Duration longest_check_{};
   std::atomic<bool> names_versions_ = false;
   std::atomic<bool> alarm_ = false;
   std::atomic<bool> outdated_ = false;

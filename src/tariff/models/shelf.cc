@@ -22,6 +22,7 @@ constexpr int kLooksToLoad = 4;
 constexpr int kTriesOfAMisfit = 5;
 constexpr int kMostLooksARetry = 10;
 constexpr int kRestsALoad = 50;
+constexpr int kBriefItems = kTrialGrowth * kTrialGrowth;
 // Sooner than a host's pace turns stale.
 constexpr int kLooksUnrun = 8;
 // After requests have needed only other versions for this long.
@@ -76,6 +77,13 @@ absl::Status Shelf::CheckNoWorse(const Checked& next, const Slot& slot) {
                    "; if it takes only some values, state a sample"));
 }
 
+absl::Status Shelf::CheckBriefly(const std::shared_ptr<Model>& model, const Slot& slot) {
+  ScorerSpec spec = slot.spec;
+  spec.batch_items = std::min(spec.batch_items.value_or(kBriefItems), kBriefItems);
+  const absl::StatusOr<Checked> checked = WarmUp(spec, model);
+  return checked.ok() ? CheckNoWorse(*checked, slot) : checked.status();
+}
+
 void Shelf::DropUnneeded(std::vector<Kept>& kept) {
   if (kept.empty()) return;
   const auto used_at = [](const Kept& one) { return one.version->used_at.load(); };
@@ -101,7 +109,9 @@ absl::Status Shelf::Start() {
   if (absl::Status adopted = Adopt(*text); !adopted.ok()) return adopted;
   seen_ = parsed_ = *text;
   absl::Status missing;
-  for (auto& [name, slot] : slots_) {
+  for (const auto& [name, held] : slots_) {
+    Slot& slot = *held;
+    TakeUpSpec(slot);
     absl::Status fault;
     slot.loads.retry_at = 0;
     for (int looks = 0; looks < kLooksToLoad && fault.ok() && !slot.Serves(); ++looks)
@@ -126,21 +136,41 @@ void Shelf::Refresh() {
       spdlog::error("{}; the scorers stay as they were, and no file is loaded",
                     std::string(adopted.message()));
   }
-  for (auto& [name, slot] : slots_) {
-    DropUnneeded(slot.kept);
-    UpdateAndLog(name, slot);
-    for (const Kept& kept : slot.kept) {
-      if (!kept.rests) RetimeIfUnrun(*kept.version);
-    }
+  for (const auto& entry : slots_) {
+    if (entry.second->busy) continue;
+    TakeUpSpec(*entry.second);
+    LookAt(entry.second, [this, name = entry.first](Slot& slot) {
+      DropUnneeded(slot.kept);
+      UpdateAndLog(name, slot);
+      for (const Kept& kept : slot.kept) {
+        if (!kept.rests) RetimeIfUnrun(*kept.version);
+      }
+      Publish(slot);
+    });
   }
   Publish();
-  std::erase_if(versions_, [](const auto& version) { return version.use_count() == 1; });
+  // They are freed once the lock is.
+  std::vector<VersionPtr> unused;
+  const std::lock_guard lock(mutex_);
+  std::erase_if(versions_, [&](const VersionPtr& version) {
+    return version.use_count() == 1 && unused.emplace_back(version);
+  });
+}
+
+void Shelf::LookAt(const std::shared_ptr<Slot>& slot, const std::function<void(Slot&)>& look) const {
+  if (!runner_ || slot->spec.server.empty()) return look(*slot);
+  slot->busy = true;
+  runner_(slot->wanted.server, [slot, look] {
+    look(*slot);
+    slot->busy = false;
+  });
 }
 
 void Shelf::HeedAlarms() {
-  for (auto& [name, slot] : slots_) {
+  for (const auto& [key, slot] : slots_) {
     const auto alarms = [](const Kept& kept) { return kept.version->mapping.model().TakeAlarm(); };
-    if (!slot.spec.server.empty() && std::ranges::count_if(slot.kept, alarms) > 0) UpdateAndLog(name, slot);
+    if (!slot->busy && !slot->spec.server.empty() && std::ranges::count_if(slot->kept, alarms) > 0)
+      LookAt(slot, [this, name = key](Slot& alarmed) { UpdateAndLog(name, alarmed); });
   }
 }
 
@@ -158,19 +188,24 @@ absl::Status Shelf::Adopt(const std::string& manifest_text) {
   absl::StatusOr<Manifest> manifest = ParseManifest(manifest_text, folder_ / kManifestName);
   if (!manifest.ok()) return manifest.status();
   adopted_ = manifest_text;
+  const std::lock_guard lock(mutex_);
   answer_items_ = manifest->answer_items;
   products_answer_items_ = manifest->products_answer_items;
   std::erase_if(slots_, [&](const auto& slot) { return !manifest->scorers.contains(slot.first); });
   for (auto& [name, spec] : manifest->scorers) {
     if (!spec.file.empty()) spec.file = folder_ / spec.file;
-    Slot& slot = slots_[name];
-    if (slot.spec == spec) continue;
-    if (slot.spec.server != spec.server || slot.spec.model != spec.model) slot.excused.clear();
-    slot.spec = spec;
-    slot.source = open_(spec);
-    slot.seen = slot.loaded = std::nullopt;
+    slots_.try_emplace(name, std::make_shared<Slot>()).first->second->wanted = spec;
   }
   return absl::OkStatus();
+}
+
+void Shelf::TakeUpSpec(Slot& slot) const {
+  const ScorerSpec& spec = slot.wanted;
+  if (slot.spec == spec) return;
+  if (slot.spec.server != spec.server || slot.spec.model != spec.model) slot.excused.clear();
+  slot.spec = spec;
+  slot.source = open_(spec);
+  slot.seen = slot.loaded = std::nullopt;
 }
 
 absl::Status Shelf::Update(const std::string& name, Slot& slot) {
@@ -206,7 +241,7 @@ void Shelf::RestOrWake(const std::string& name, Slot& slot, Kept& kept) {
   if (!kept.rests && !mapping.model().Remains()) {
     kept.rests = true;
     slot.complaint.clear();
-    Publish();
+    Publish(slot);
   }
   if (!kept.rests || looks_ < kept.checks.retry_at) return;
   kept.checks.OnFailure(looks_);
@@ -214,10 +249,10 @@ void Shelf::RestOrWake(const std::string& name, Slot& slot, Kept& kept) {
   if (!again) return;
   absl::StatusOr<Checked> checked = WarmUp(mapping.spec(), again);
   if (!checked.ok() || GradeOf(*checked) < GradeOf(*before)) return;
-  kept = {versions_.emplace_back(std::make_shared<const Version>(*std::move(checked)))};
+  kept = {std::make_shared<const Version>(*std::move(checked))};
   kept.version->used_at = before->used_at.load();
   slot.complaint.clear();
-  Publish();
+  Publish(slot);
   spdlog::info("{} has passed its checks again", Subject(name, mapping.spec()));
 }
 
@@ -226,11 +261,16 @@ absl::Status Shelf::Load(const std::string& name, Slot& slot) {
   const bool is_file = slot.spec.server.empty();
   // The stamp is the same before and after this, so the two lay on the disk together.
   if (is_file && ReadManifest().value_or("") != adopted_) return absl::OkStatus();
-  absl::StatusOr<std::unique_ptr<Model>> model = source.Load();
+  const absl::StatusOr<std::shared_ptr<Model>> model = source.Load();
   // It has changed meanwhile, or has turned out to have more files, which may still be changing.
   if (is_file && source.Stamp().value_or("") != slot.seen) return absl::OkStatus();
   if (!model.ok()) return model.status();
-  absl::StatusOr<Checked> checked = WarmUp(slot.spec, *std::move(model));
+  // Requests for the version that serves wait behind a check's long runs, so a refused one must first pass
+  // short ones.
+  if (!is_file && slot.Serves() && slot.loads.failures > 0) {
+    if (absl::Status brief = CheckBriefly(*model, slot); !brief.ok()) return brief;
+  }
+  absl::StatusOr<Checked> checked = WarmUp(slot.spec, *model);
   if (!checked.ok()) return checked.status();
   // The version that answered may be newer than the metadata by which it was checked.
   if (!is_file && source.Stamp().value_or("") != slot.seen) return absl::OkStatus();
@@ -240,14 +280,14 @@ absl::Status Shelf::Load(const std::string& name, Slot& slot) {
 }
 
 void Shelf::Serve(const std::string& name, Slot& slot, Checked checked) {
-  const VersionPtr next = versions_.emplace_back(std::make_shared<const Version>(std::move(checked)));
+  const VersionPtr next = std::make_shared<const Version>(std::move(checked));
   if (!slot.spec.server.empty() && GradeOf(*next) < Grade::kSound)
     slot.excused[next->mapping.model().Version()] = GradeOf(*next);
   slot.kept.insert(slot.kept.begin(), Kept{next});
   DropUnneeded(slot.kept);
   slot.loaded = slot.seen;
   slot.complaint.clear();
-  Publish();
+  Publish(slot);
   const std::string subject = Subject(name, slot.spec);
   if (next->warm()) {
     spdlog::info("{} is loaded and warm, at {:.3g} us an item", subject, next->item_us);
@@ -258,14 +298,23 @@ void Shelf::Serve(const std::string& name, Slot& slot, Checked checked) {
     spdlog::warn("{} has other inputs, so its earlier model stays for requests that fit only that", subject);
 }
 
+void Shelf::Publish(Slot& slot) {
+  std::unique_lock lock(mutex_);
+  slot.published.clear();
+  for (const Kept& kept : slot.kept) {
+    versions_.insert(kept.version);
+    if (slot.Serves() && !kept.rests) slot.published.push_back(kept.version);
+  }
+  lock.unlock();
+  Publish();
+}
+
 void Shelf::Publish() {
+  const std::lock_guard lock(mutex_);
   Stock next{answer_items_, {}, products_answer_items_};
   for (const auto& [name, slot] : slots_) {
-    for (const Kept& kept : slot.kept) {
-      if (slot.Serves() && !kept.rests) next.scorers[name].push_back(kept.version);
-    }
+    if (!slot->published.empty()) next.scorers[name] = slot->published;
   }
-  const std::lock_guard lock(mutex_);
   if (next == *stock_) return;
   stock_ = std::make_shared<const Stock>(std::move(next));
   ++revision_;

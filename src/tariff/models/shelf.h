@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "tariff/models/warm_up.h"
 #include "tariff/net/loop.h"
@@ -44,6 +45,8 @@ class Shelf {
     bool operator==(const Stock&) const = default;
   };
   using Opener = std::function<absl::StatusOr<std::unique_ptr<ModelSource>>(const ScorerSpec& spec)>;
+  // Runs a look at one of a server's models, perhaps on another thread, which must end before the shelf does.
+  using Runner = std::function<void(const std::string& server, const std::function<void()>& look)>;
 
   // A file must also stay the same for this long before it is loaded.
   static constexpr Duration kLookPeriod = FromMillis(500);
@@ -52,6 +55,9 @@ class Shelf {
 
   // `open` gets specs whose files start with `folder`.
   Shelf(std::filesystem::path folder, Opener open) : folder_(std::move(folder)), open_(std::move(open)) {}
+
+  // Without one, a server that is slow to answer holds up the looks at all other models.
+  void set_runner(Runner runner) { runner_ = std::move(runner); }
 
   // These three block, and come one at a time. The first fails unless every model is served. It gives
   // Unavailable if all that is missing may yet come by itself.
@@ -81,6 +87,12 @@ class Shelf {
   // How a version did on made-up items, worst first.
   enum class Grade { kCold, kOnlyNans, kSound };
   struct Slot {
+    // As the manifest now has it.
+    ScorerSpec wanted;
+    Versions published;  // under `mutex_`
+    // While it is set, the fields below belong to the look that is under way.
+    std::atomic<bool> busy = false;
+
     ScorerSpec spec;
     absl::StatusOr<std::unique_ptr<ModelSource>> source;
     // The newest first. They may be of an earlier spec.
@@ -100,33 +112,39 @@ class Shelf {
 
   static Grade GradeOf(const Checked& checked);
   static absl::Status CheckNoWorse(const Checked& next, const Slot& slot);
+  static absl::Status CheckBriefly(const std::shared_ptr<Model>& model, const Slot& slot);
   static void DropUnneeded(std::vector<Kept>& kept);
 
   absl::StatusOr<std::string> ReadManifest() const;
   absl::Status Adopt(const std::string& manifest_text);
+  void TakeUpSpec(Slot& slot) const;
+  void LookAt(const std::shared_ptr<Slot>& slot, const std::function<void(Slot&)>& look) const;
   // Not OK if they have found a fault.
   absl::Status Update(const std::string& name, Slot& slot);
   absl::Status Load(const std::string& name, Slot& slot);
   void RestOrWake(const std::string& name, Slot& slot, Kept& kept);
   void UpdateAndLog(const std::string& name, Slot& slot);
   void Serve(const std::string& name, Slot& slot, Checked checked);
+  void Publish(Slot& slot);
   void Publish();
 
   const std::filesystem::path folder_;
   const Opener open_;
-  int64_t looks_ = 0;
+  Runner runner_;
+  std::atomic<int64_t> looks_ = 0;
   // The manifest's text: at the last look, when it was last parsed, and when that last succeeded.
   std::optional<std::string> seen_;
   std::optional<std::string> parsed_;
   std::string adopted_;
-  int answer_items_ = 0;
-  std::map<std::string, int> products_answer_items_;
-  std::map<std::string, Slot> slots_;
-  // Every version in use, so that none is freed on the host's thread.
-  std::vector<VersionPtr> versions_;
 
   mutable std::mutex mutex_;
-  std::shared_ptr<const Stock> stock_ = std::make_shared<Stock>();  // under `mutex_`
+  // These five change under `mutex_`.
+  int answer_items_ = 0;
+  std::map<std::string, int> products_answer_items_;
+  std::map<std::string, std::shared_ptr<Slot>> slots_;
+  // Every version in use, so that none is freed on the host's thread.
+  std::set<VersionPtr> versions_;
+  std::shared_ptr<const Stock> stock_ = std::make_shared<Stock>();
   std::atomic<uint64_t> revision_ = 0;
 };
 

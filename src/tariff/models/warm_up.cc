@@ -7,12 +7,12 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/models/empty_lists.h"
 #include "tariff/models/made_up.h"
+#include "tariff/models/rival_layout.h"
 #include "tariff/net/loop.h"
 
 namespace tariff::models {
 namespace {
 
-constexpr int kGrowth = 8;
 // No run follows one that took this long, and a host would size no call at several times that.
 constexpr Duration kLongRun = std::chrono::milliseconds(100);
 constexpr Duration kShortRun = std::chrono::milliseconds(1);
@@ -46,7 +46,7 @@ absl::StatusOr<Checked> RunTrials(absl::StatusOr<Mapping> made) {
   const Mapping& mapping = checked.mapping;
   const int most = mapping.run_items().value_or(kMostBatchItems);
   Exact alone = 0;
-  for (int items = 1;; items = std::min(items * kGrowth, most)) {
+  for (int items = 1;; items = std::min(items * kTrialGrowth, most)) {
     const auto [scores, took] = RunTwice(MadeUp(mapping, items), kNever);
     if (!scores.ok()) {
       const bool guessed = std::ranges::any_of(mapping.inputs(), [&](const Input& input) {
@@ -119,18 +119,22 @@ absl::StatusOr<bool> TakesLists(const Mapping& rows, const std::shared_ptr<Model
       "items, ...], or listwise = false if no item's score depends on the other items");
 }
 
-Exact ListEffectIn(const Mapping::Layout& layout, const ScorerSpec& spec,
-                   const std::shared_ptr<Model>& model) {
-  const absl::StatusOr<Mapping> mapping = Mapping::Make(spec, model, layout);
-  if (!mapping.ok()) return 0;
-  MadeUp items(*mapping, kTellingItems);
+Exact ListEffectOf(const Mapping& mapping) {
+  MadeUp items(mapping, MadeUp(mapping, kTellingItems).Score().ok() ? kTellingItems : kFewItems);
   const Exact effect = items.ListEffect();
   items.VaryWholeNumbers();
   return std::max(effect, items.ListEffect());
 }
 
+Exact ListEffectIn(const Mapping::Layout& layout, const ScorerSpec& spec,
+                   const std::shared_ptr<Model>& model) {
+  const absl::StatusOr<Mapping> mapping = Mapping::Make(spec, model, layout);
+  return mapping.ok() ? ListEffectOf(*mapping) : 0;
+}
+
 // Inputs may share a length of their own, as a history and its mask do, so sets of them are tried.
-Mapping::Layout WithFreeLengths(size_t axis, const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+Mapping::Layout WithFreeLengths(size_t axis, const ScorerSpec& spec, const std::shared_ptr<Model>& model,
+                                int items) {
   const std::vector<Port>& inputs = model->signature().inputs;
   std::vector<size_t> open;
   for (size_t index = 0; index < inputs.size(); ++index) {
@@ -140,7 +144,7 @@ Mapping::Layout WithFreeLengths(size_t axis, const ScorerSpec& spec, const std::
   for (const std::vector<size_t>& set : SetsToTry(open, kMostCombined)) {
     Mapping::Layout tried{axis};
     for (const size_t index : set) tried.own_lengths.insert(inputs[index].name);
-    if (set.size() < open.size() && ScoresEachItem(spec, model, tried))
+    if (set.size() < open.size() && TryLayout(spec, model, tried, items).ok())
       layout.own_lengths.merge(tried.own_lengths);
   }
   return layout;
@@ -150,10 +154,35 @@ std::string NameOf(const Port& port, size_t axis) {
   return axis < port.dimension_names.size() ? port.dimension_names[axis] : "";
 }
 
+// For a model that takes no made-up items. The items' dimension is the one that the output names too.
+Mapping::Layout WithNamedLengths(size_t axis, const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+  Mapping::Layout layout{axis};
+  const absl::StatusOr<Mapping> mapping = Mapping::Make(spec, model, layout);
+  bool names_items = false;
+  for (const Port& port : model->signature().inputs) {
+    if (!mapping.ok() || NameOf(port, axis).empty()) continue;
+    if (std::ranges::count(mapping->output().dimension_names, NameOf(port, axis)) > 0) {
+      names_items = true;
+    } else {
+      layout.own_lengths.insert(port.name);
+    }
+  }
+  return names_items ? layout : Mapping::Layout{axis};
+}
+
 // An input that runs with any length has its own, unless the model names it like the items'. Runs overrule
 // the names only by an effect that they show, never by one that they miss.
-Mapping::Layout WithOwnLengths(size_t axis, const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
-  Mapping::Layout layout = WithFreeLengths(axis, spec, model);
+Mapping::Layout WithOwnLengths(size_t axis, ScorerSpec spec, const std::shared_ptr<Model>& model) {
+  // A server may join calls along the first axis, where uneven lengths would shift other calls' rows.
+  if (axis == 0 && !spec.server.empty()) return {axis};
+  const auto is_open = [&](const Port& port) { return IsOpen(port, axis); };
+  if (std::ranges::count_if(model->signature().inputs, is_open) < 2) return {axis};
+  spec.batch_items.reset();
+  // The model may limit the length of a list.
+  const int items = ScoresEachItem(spec, model, {axis}) ? kTellingItems : kFewItems;
+  if (items == kFewItems && !TryLayout(spec, model, {axis}, items).ok())
+    return WithNamedLengths(axis, spec, model);
+  Mapping::Layout layout = WithFreeLengths(axis, spec, model, items);
   if (layout.own_lengths.empty() || ListEffectIn({axis}, spec, model) > kRounding) return layout;
   // Its rows pair with the items', as on the diagonal of two towers' product.
   if (ListEffectIn(layout, spec, model) > kRounding) return {axis};
@@ -179,9 +208,7 @@ std::optional<Mapping::Layout> FindLayout(const ScorerSpec& spec, const std::sha
     if (ListEffectIn({0}, spec, model) <= 2 * ListEffectIn(lists, spec, model) + kRounding) return lists;
     axis = 0;
   }
-  Mapping::Layout rows{axis};
-  // A server may join calls along the first axis, where uneven lengths would shift other calls' rows.
-  if (axis == 0 && spec.server.empty()) rows = WithOwnLengths(0, spec, model);
+  const Mapping::Layout rows = axis == 0 ? WithOwnLengths(0, spec, model) : Mapping::Layout{axis};
   return axis != likely || !rows.own_lengths.empty() ? std::optional(rows) : std::nullopt;
 }
 
@@ -201,19 +228,57 @@ absl::StatusOr<Checked> CheckInItsLayout(const ScorerSpec& spec, const std::shar
   return layout ? RunTrials(Mapping::Make(spec, model, *layout)) : std::move(checked);
 }
 
+void TryEmptyLists(Checked& checked) {
+  if (SurvivesEmptyLists(checked)) checked.mapping.AllowEmptyLists();
+}
+
+// Null if the items can lie nowhere else, or made-up ones have shown that they make one list where they are.
+std::shared_ptr<RivalLayout> FindRival(const Checked& checked, const std::shared_ptr<Model>& model) {
+  const Mapping& likelier = checked.mapping;
+  ScorerSpec spec = likelier.spec();
+  const auto both_open = [](const Port& port) { return IsOpen(port, 0) && IsOpen(port, 1); };
+  if (!spec.listwise.value_or(!checked.warm()) ||
+      std::ranges::none_of(model->signature().inputs, both_open) || ListEffectOf(likelier) > kRounding)
+    return nullptr;
+  const Mapping::Layout layout = WithOwnLengths(1 - likelier.axis(), spec, model);
+  if (layout.axis == 1) spec.batch_items.reset();
+  absl::StatusOr<Mapping> mapping = Mapping::Make(spec, model, layout);
+  const absl::Status tried = TryLayout(spec, model, layout, kFewItems);
+  // Only an output of the wrong shape rules it out. A failure may be due to the made-up values.
+  if (!mapping.ok() || absl::IsFailedPrecondition(tried)) return nullptr;
+  Checked rival{*std::move(mapping), checked.item_us};
+  TryEmptyLists(rival);
+  // A server may limit the first dimension.
+  return std::make_shared<RivalLayout>(std::move(rival.mapping),
+                                       tried.ok() && (layout.axis == 1 || spec.server.empty()));
+}
+
+absl::StatusOr<Checked> Check(const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+  absl::StatusOr<Checked> checked = CheckInItsLayout(spec, model);
+  if (!checked.ok()) return checked;
+  TryEmptyLists(*checked);
+  checked->mapping.set_rival(FindRival(*checked, model));
+  return checked;
+}
+
 }  // namespace
 
 std::optional<double> Retime(const Checked& checked) {
-  const auto [scores, took] =
-      RunTwice(MadeUp(checked.mapping, checked.short_items), Now() + kLongRun + kGrowth * checked.short_took);
+  const auto [scores, took] = RunTwice(MadeUp(checked.mapping, checked.short_items),
+                                       Now() + kLongRun + kTrialGrowth * checked.short_took);
   if (!scores.ok()) return std::nullopt;
   return checked.item_us * Micros(took) / Micros(checked.short_took);
 }
 
 absl::StatusOr<Checked> WarmUp(const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
-  absl::StatusOr<Checked> checked = CheckInItsLayout(spec, model);
-  if (checked.ok() && SurvivesEmptyLists(*checked)) checked->mapping.AllowEmptyLists();
-  return checked;
+  absl::StatusOr<Checked> checked = Check(spec, model);
+  if (!checked.ok() || spec.server.empty() || !AnyOpen(*model, 1)) return checked;
+  // A failed run rules a layout out, and a server also fails runs for reasons that pass.
+  absl::StatusOr<Checked> again = Check(spec, model);
+  if (!again.ok() || (again->warm() == checked->warm() && again->mapping.HasLayoutsOf(checked->mapping)))
+    return again;
+  return absl::UnavailableError(
+      "two checks of its layout disagree, since the server failed some of their calls");
 }
 
 }  // namespace tariff::models

@@ -7,6 +7,9 @@
 
 namespace tariff::models {
 
+// Each run of a check has at most so many times the items of the one before.
+inline constexpr int kTrialGrowth = 8;
+
 // A version that may serve.
 struct Checked {
   Mapping mapping;

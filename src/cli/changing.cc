@@ -93,6 +93,8 @@ absl::StatusOr<std::string> Foresee(const Operator& fleet, wire::ChangeRequest& 
   if (!status.ok()) return status.status();
   if (absl::Status known = CheckHosts(*status, request, current.policy(), *proposal->policy); !known.ok())
     return known;
+  if (absl::Status known = CheckMatchers(current.policy(), *status, request); flags.dry_run && !known.ok())
+    return known;
   // An undo is an exact apply too, but its user has not asked for anything to be removed.
   if (!flags.force && !flags.exact) {
     if (absl::Status unused = CheckRemovesNothingInUse(current.policy(), *proposal->policy, *status);

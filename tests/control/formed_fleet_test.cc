@@ -143,6 +143,8 @@ TEST_F(FormedFleet, AnUnknownNameIsNotDrained) {
     EXPECT_THAT(CheckMatchers(policy_, View(), Request(text)).ToString(),
                 HasSubstr("there is no region, cell or host"));
   EXPECT_TRUE(CheckMatchers(policy_, View(), Request("drain { names: ['rack', 'east'] }")).ok());
+  EXPECT_TRUE(CheckMatchers(policy_, Status(), Request("drain { names: ['rack', 'east'] }")).ok());
+  EXPECT_FALSE(CheckMatchers(policy_, Status(), Request("drain { names: 'typo' }")).ok());
   const auto drain = [&](const std::string& name) {
     const wire::ChangeRequest request = Request("drain { names: '" + name + "' }");
     return CheckHosts(Status(), request, policy_, Propose(*snapshot_, request, "").value().policy.value())

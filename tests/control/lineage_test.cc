@@ -53,8 +53,15 @@ class Lineage : public testing::Test {
     wire::State state = RestoredState(backup->state(), Version{leap_ += 1 << 30});
     EnterInHistory(state, "store", "restored");
     state.mutable_change()->set_unix_ms(++unix_ms_);
-    heard ? GiveUp(heard->state(), state) : GiveUpUntil(unix_ms_, state);
+    heard ? GiveUp(heard->state(), state) : MarkAsBlind(state);
     EnterRestore(random_.Next(), unix_ms_, state);
+    return Snapshot::Make(state).value();
+  }
+  // As its witnesses do when a node returns with `held`.
+  static SnapshotPtr Witnessed(const SnapshotPtr& stored, const SnapshotPtr& held) {
+    wire::State state = stored->state();
+    const wire::LineageTip tip = TipOf(held->state());
+    if (LacksBlindRestore(tip, state, TipOf(state).restore())) GiveUpLater(tip, state);
     return Snapshot::Make(state).value();
   }
   // As release 0.4.0 takes one up.
@@ -116,7 +123,7 @@ TEST_F(Lineage, AChangeInAForgottenRunCountsAsLostUntilARestore) {
   }
   EXPECT_FALSE(AccountsFor(*next, *held));
   EXPECT_FALSE(Supersedes(*held, *next));
-  EXPECT_TRUE(Supersedes(*Restore(next), *held));
+  EXPECT_TRUE(Supersedes(*Witnessed(Restore(next), held), *held));
 }
 
 TEST_F(Lineage, OnlyARestoreJoinsTwoHistoriesWhicheverReleaseMadeTheChanges) {
@@ -124,7 +131,7 @@ TEST_F(Lineage, OnlyARestoreJoinsTwoHistoriesWhicheverReleaseMadeTheChanges) {
     const SnapshotPtr lost = Change(first_, run);
     const SnapshotPtr kept = Change(first_, run);
     EXPECT_FALSE(Supersedes(*Refill(kept), *lost));
-    const SnapshotPtr restored = Restore(kept);
+    const SnapshotPtr restored = Witnessed(Restore(kept), lost);
     for (const SnapshotPtr& held : {lost, kept}) {
       EXPECT_TRUE(Supersedes(*restored, *held));
       EXPECT_FALSE(Supersedes(*held, *restored));
@@ -150,7 +157,7 @@ TEST_F(Lineage, ARestoreAccountsForEarlierChangesButNotOneThatAnOldDiskTakesAfte
   }
 }
 
-TEST_F(Lineage, ABlindRestoreGivesUpOnlyEarlierChangesWhicheverReleaseMadeIt) {
+TEST_F(Lineage, OnlyARestoreOfTheFourthReleaseGivesUpUnnamedChangesAndOnlyEarlierOnes) {
   for (const bool entered : {true, false}) {
     const SnapshotPtr unheard = Change(first_, &run_);
     const SnapshotPtr restored = entered ? Restore(first_) : RestoreUnentered(first_);
@@ -158,17 +165,33 @@ TEST_F(Lineage, ABlindRestoreGivesUpOnlyEarlierChangesWhicheverReleaseMadeIt) {
     const SnapshotPtr changed = Change(restored, &run_);
     for (const SnapshotPtr& stored : {restored, Refill(restored), changed, Restore(first_, changed)}) {
       EXPECT_TRUE(AccountsFor(*stored, *restored));
-      EXPECT_TRUE(Supersedes(*stored, *unheard));
+      EXPECT_EQ(Supersedes(*stored, *unheard), !entered);
       EXPECT_FALSE(Supersedes(*unheard, *stored));
       EXPECT_FALSE(Supersedes(*stored, *on_old_disk));
     }
   }
 }
 
-// Nothing tells this from a change that a cut-off region has held since before the restore.
-using KnownBugOfLineage = Lineage;
-TEST_F(KnownBugOfLineage, ABlindRestoreGivesUpALaterChangeIfAllClocksAreSetBack) {
+TEST_F(Lineage, WhatWitnessesGiveUpStaysSo) {
+  const SnapshotPtr unheard = Change(first_, &run_);
+  const SnapshotPtr on_old_disk = Change(unheard, &run_);
+  const SnapshotPtr named = Witnessed(Refill(Change(Restore(first_), &run_)), unheard);
+  for (const SnapshotPtr& stored : {named, Refill(named), Change(named, &run_), Restore(first_, named)}) {
+    EXPECT_TRUE(Supersedes(*stored, *unheard));
+    EXPECT_FALSE(Supersedes(*stored, *on_old_disk));
+  }
+}
+
+TEST_F(Lineage, ABlindRestoreGivesUpNoLaterChangeThoughAllClocksAreSetBack) {
   const SnapshotPtr restored = Restore(first_);
+  unix_ms_ = 1;
+  EXPECT_FALSE(Supersedes(*restored, *Change(first_, &run_)));
+}
+
+// Such a restore names nothing, so only numbers and clocks say what it gave up.
+using KnownBugOfLineage = Lineage;
+TEST_F(KnownBugOfLineage, ARestoreOfTheFourthReleaseGivesUpALaterChangeIfAllClocksAreSetBack) {
+  const SnapshotPtr restored = RestoreUnentered(first_);
   unix_ms_ = 1;
   const bool given_up = Supersedes(*restored, *Change(first_, &run_));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(given_up), "given_up");
@@ -197,8 +220,11 @@ TEST_F(Lineage, ANodeOfTheFourthReleaseKeepsAChangeThatFollowedARestore) {
   };
   const SnapshotPtr unheard = Change(first_, &run_);
   const SnapshotPtr restored = Restore(first_);
-  EXPECT_TRUE(Replaces(restored->state(), tip(unheard)));
-  EXPECT_FALSE(Replaces(restored->state(), tip(Change(restored, &run_))));
+  const uint64_t id = TipOf(restored->state()).restore();
+  EXPECT_TRUE(LacksBlindRestore(tip(unheard), restored->state(), id));
+  const wire::LineageTip later = tip(Change(restored, &run_));
+  EXPECT_FALSE(LacksBlindRestore(later, restored->state(), id));
+  EXPECT_FALSE(Replaces(restored->state(), later));
 }
 
 TEST_F(Lineage, OfTwoRestoresThatKnowNothingOfEachOtherNeitherWins) {

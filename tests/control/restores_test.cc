@@ -221,6 +221,76 @@ TEST_P(ReturningRestore, GivesUpNoChangeThatAnOlderDiskTookMeanwhile) {
   EXPECT_EQ(StoredBudget(), 0.5);
 }
 
+// The coordinators' clocks, which a test may set.
+struct SetClocks {
+  lab::sim::Options With(lab::sim::Options options) {
+    options.parts.coordinator = [this](CoordinatorConfig config, Network& network, Store& store) {
+      config.unix_ms = [this, right = config.unix_ms] { return right() + error_ms; };
+      return MakeCoordinator(std::move(config), network, store);
+    };
+    return options;
+  }
+  int64_t error_ms = 0;
+};
+
+// How many of the four coordinators outlive the old disk, behind a cut.
+class BlindRestore : protected SetClocks, public Restores, public testing::WithParamInterface<int> {
+ protected:
+  BlindRestore() : Restores(With(Options())) {}
+};
+INSTANTIATE_TEST_SUITE_P(, BlindRestore, testing::Values(0, 2));
+
+TEST_P(BlindRestore, GivesUpNoChangeThatAnOlderDiskTookWhileAllClocksWereSetBack) {
+  const size_t old_disk = store().versions().size();
+  RestoreStore(store().newest(), kRightClock);
+  Restart(coordinators_);
+  RunFor(4s);
+  const SnapshotPtr restored = store().newest();
+  const std::set<NodeId> witnesses(coordinators_.end() - GetParam(), coordinators_.end());
+  Cut([=](NodeId a, NodeId b) { return witnesses.contains(a) && !witnesses.contains(b); });
+  const auto restart = [&](std::vector<NodeId> nodes) {
+    std::erase_if(nodes, [&](NodeId node) { return witnesses.contains(node); });
+    Restart(nodes);
+  };
+  error_ms = -3'600'000;
+  store().Rewind(old_disk);
+  restart(AllNodes());
+  RunFor(4s);
+  const Version cut{SetBudget(0.5)};
+  ASSERT_NE(cut, Version{});
+  RunFor(1s);
+  store().Restore(restored);
+  restart(coordinators_);
+  Heal();
+  RunFor(6s);
+  EXPECT_EQ(Node(All(Kind::kMatcher).front()).snapshot()->policy().fleet_budget(), 0.5);
+  EXPECT_THAT(StatusAt(coordinators_[0]).store_awaits(), HasSubstr("the other history"));
+  ASSERT_TRUE(RestoreCopy(cut).has_changed());
+  EXPECT_EQ(StoredBudget(), 0.5);
+}
+
+TEST_F(BlindRestore, GivesUpAnEarlierChangeThatReturnsWhateverTheClocksSaid) {
+  const SnapshotPtr backup = store().newest();
+  error_ms = 3'600'000;
+  RunFor(1s);
+  ASSERT_NE(SetBudget(0.9), 0);
+  RunFor(1s);
+  const std::set<NodeId> away = {coordinators_.back(), All(Kind::kMatcher).back(), All(Kind::kHost).back()};
+  Cut([=](NodeId a, NodeId b) { return away.contains(a) && !away.contains(b); });
+  std::vector<NodeId> others = AllNodes();
+  std::erase_if(others, [&](NodeId node) { return away.contains(node); });
+  error_ms = 0;
+  RestoreStore(backup, kRightClock);
+  Restart(others);
+  RunFor(4s);
+  Heal();
+  RunFor(8s);
+  EXPECT_EQ(StatusAt(coordinators_[0]).store_awaits(), "");
+  for (const NodeId node : {coordinators_.back(), All(Kind::kMatcher).back()})
+    EXPECT_GT(Node(node).version(), Version{kRightClock});
+  EXPECT_GT(Metric(Kind::kHost, "tariff_version") / 6, static_cast<double>(kRightClock));
+}
+
 // The store forgets the first restore by a second one, or by an old disk.
 class ForgottenRestore : public Restores, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(, ForgottenRestore, testing::Bool());

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <set>
 
 #include "control/small_fleet.h"
 #include "tariff/admin/receipts.h"
@@ -24,8 +25,9 @@ class WallClocks : public SmallFleet {
     std::map<std::string, int64_t> errors;
   };
 
-  explicit WallClocks(const std::shared_ptr<Clocks>& clocks = std::make_shared<Clocks>())
-      : SmallFleet("", WithClocks(clocks)), clocks_(clocks) {
+  explicit WallClocks(const std::string& settings = "",
+                      const std::shared_ptr<Clocks>& clocks = std::make_shared<Clocks>())
+      : SmallFleet(settings, WithClocks(clocks)), clocks_(clocks) {
     clocks_->run = &run_;
     RunFor(1s);
   }
@@ -48,7 +50,7 @@ class WallClocks : public SmallFleet {
     request.mutable_change()->set_unix_ms(1000 * senders_time);
     wire::Policy::PowerCap& cap = *request.mutable_change()->mutable_set_cap();
     cap.set_name("heat");
-    cap.set_share(0.5);
+    cap.set_share(share_);
     cap.set_start(start);
     cap.set_end(end);
     return Ask(request);
@@ -61,6 +63,7 @@ class WallClocks : public SmallFleet {
   int64_t TrueTime() { return kNoon + run_.now() / 1s; }
 
   std::shared_ptr<Clocks> clocks_;
+  double share_ = 0.5;
 };
 
 TEST_F(WallClocks, AChangeFromAClockThatIsAheadBeginsNoCap) {
@@ -121,10 +124,21 @@ TEST_F(WallClocks, OnlyAPromptRequestPassesAChangeThatDoesNotConcernIt) {
 // The parameter is the fleet's budget, which is divided or not.
 class OverdueCap : public WallClocks, public testing::WithParamInterface<double> {
  protected:
+  explicit OverdueCap(const std::string& settings = "") : WallClocks(settings) {}
+
   double LanesSpentIn(Duration time) {
     const double before = Metric(Kind::kHost, "tariff_host_spend_seconds_total");
     RunFor(time);
     return (Metric(Kind::kHost, "tariff_host_spend_seconds_total") - before) / Seconds(time);
+  }
+  void CutOffRoutersOf(int region) {
+    std::set<NodeId> away;
+    for (const Kind kind : {Kind::kMatcher, Kind::kGateway, Kind::kHost})
+      std::ranges::copy(run_.fleet().layout().Find(kind, region), std::inserter(away, away.end()));
+    Cut([this, away](NodeId a, NodeId b) {
+      return away.contains(a) && !away.contains(b) &&
+             (Is(b, Kind::kCoordinator) || Is(b, Kind::kMatcher) || Is(b, Kind::kGateway));
+    });
   }
 };
 INSTANTIATE_TEST_SUITE_P(, OverdueCap, testing::Values(1.0, 0.8));
@@ -191,6 +205,113 @@ TEST_F(OverdueCap, CountsHostsThatPauseOrStartWhileTheStoreIsDown) {
   EXPECT_GT(LanesSpentIn(1s), 2.5);
   CutRoutersFromCoordinators();
   expect_kept();
+}
+
+TEST_F(OverdueCap, BindsUnderRoutersThatAllRestartWhileTheyHearNoCoordinator) {
+  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 7, 0).has_changed());
+  RunFor(2s);
+  CutRoutersFromCoordinators();
+  for (const Kind kind : {Kind::kGateway, Kind::kMatcher}) {
+    Restart(All(kind));
+    RunFor(3s);
+  }
+  EXPECT_THAT(LanesSpentIn(2s), testing::AllOf(testing::Gt(2), testing::Le(1.05 * 3)));
+}
+
+class OverdueCapOfThreeRegions : public OverdueCap {
+ protected:
+  OverdueCapOfThreeRegions()
+      : OverdueCap("regions.zone = { hosts = { gen2 = 3 }, rate = 100, rtt_ms = { east = 20, west = 20 } }") {
+  }
+};
+
+TEST_F(OverdueCapOfThreeRegions, IsNotLiftedByCoordinatorsThatRestartInTurnBehindACut) {
+  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 6, 0).has_changed());
+  for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
+  const std::vector<NodeId> few = run_.fleet().layout().Find(Kind::kCoordinator, 0);
+  Cut([&](NodeId a, NodeId b) {
+    return std::ranges::count(few, a) > std::ranges::count(few, b) && Is(b, Kind::kCoordinator);
+  });
+  for (const NodeId node : few) {
+    RunFor(2s);
+    Restart({node});
+  }
+  RunFor(3s);
+  EXPECT_THAT(LanesSpentIn(2s), testing::AllOf(testing::Gt(3), testing::Le(1.05 * 4.5)));
+}
+
+TEST_F(OverdueCap, IsMadeUpForWhereARegionNeverHeardOfItButCostsNoBaselines) {
+  CutOffRoutersOf(1);
+  RunFor(2s);
+  share_ = 0.65;
+  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 5, 0).has_changed());
+  for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
+  RunFor(5s);
+  const double refusals = Metric(Kind::kGateway, "tariff_gateway_refusals_total");
+  EXPECT_THAT(LanesSpentIn(3s), testing::AllOf(testing::Gt(3), testing::Le(1.05 * 6 * share_)));
+  EXPECT_EQ(Metric(Kind::kGateway, "tariff_gateway_refusals_total"), refusals);
+}
+
+TEST_F(OverdueCap, CostsNoBaselinesThoughADeadRegionCouldSpendAllOfIt) {
+  for (const Kind kind : {Kind::kMatcher, Kind::kHost}) {
+    for (const NodeId node : run_.fleet().layout().Find(kind, 1)) engine().Kill(node);
+  }
+  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 5, 0).has_changed());
+  for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
+  RunFor(5s);
+  const double refusals = Metric(Kind::kGateway, "tariff_gateway_refusals_total");
+  RunFor(4s);
+  EXPECT_EQ(Metric(Kind::kGateway, "tariff_gateway_refusals_total"), refusals);
+}
+
+// Two of east's three hosts are not in the census, the store is down, and a cap of 3 lanes starts in 8 s.
+class StaleCensus : public OverdueCap {
+ protected:
+  StaleCensus() {
+    for (const NodeId host : late_)
+      engine().Call(host, [this, host](Time now) { run_.fleet().role(host)->Drain(now); });
+    RunFor(1s);
+    for (const NodeId host : late_) engine().Kill(host);
+    RunFor(6s);
+    start_ = TrueTime() + 8;
+    EXPECT_TRUE(SetCap(kNoon, start_, 0).has_changed());
+    for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
+    RunFor(1s);
+  }
+  void StartLateHosts() {
+    for (const NodeId host : late_) engine().Start(host);
+    RunFor(2s);
+  }
+  void ExpectCapKept() {
+    while (TrueTime() < start_) RunFor(100ms);
+    EXPECT_THAT(LanesSpentIn(2s), testing::AllOf(testing::Gt(2), testing::Le(1.05 * 3)));
+  }
+
+  const std::vector<NodeId> late_ = {All(Kind::kHost)[0], All(Kind::kHost)[1]};
+  int64_t start_ = 0;
+};
+
+TEST_F(StaleCensus, RoutersThatAreCutOffKeepACapThoughMatchersRestart) {
+  StartLateHosts();
+  CutRoutersFromCoordinators();
+  ExpectCapKept();
+  for (const NodeId matcher : All(Kind::kMatcher)) {
+    Restart({matcher});
+    RunFor(3s);
+  }
+  ExpectCapKept();
+}
+
+TEST_F(StaleCensus, CoordinatorsCountNewHostsThatAreThenCutOff) {
+  StartLateHosts();
+  CutOffRoutersOf(0);
+  ExpectCapKept();
+}
+
+TEST_F(StaleCensus, NewHostsMakeUpForARegionThatNeverHeardOfThem) {
+  CutOffRoutersOf(1);
+  StartLateHosts();
+  ExpectCapKept();
 }
 
 using KnownBugOfOverdueCaps = OverdueCap;

@@ -38,6 +38,12 @@ def list_hosts(fleet, count):
     return fleet.tariff("policy", "apply", path, "--timeout", 60, check=False)
 
 
+def roll_back(fleet, node):
+    stop([node])
+    node.command[0] = RELEASES["0.4.0"]
+    fleet.start(node)
+
+
 def answers(host):
     return samples(host)["tariff_host_answers_total"]
 
@@ -90,14 +96,15 @@ def test_old_routers_neither_lose_a_drain_nor_miss_a_cap_when_its_host_is_unlist
     assert rejected.returncode == 3 and "upgrade the matchers" in rejected.stderr
     stop([host])
     wait_for(lambda: "drained" not in states(fleet), "the host to be gone")
-    assert list_hosts(fleet, 2).returncode == 0
-    fleet.tariff("cap", "set", "heat", 1.5, "--lanes", "--wait")
+    assert list_hosts(fleet, 2).returncode == 3, "the host may be started again"
     for matcher in fleet.find("matcher"):
         upgrade(fleet, [matcher])
+    wait_for(lambda: list_hosts(fleet, 2).returncode == 0, "the upgraded matchers to report")
+    roll_back(fleet, matcher)
+    fleet.tariff("cap", "set", "heat", 1.5, "--lanes", "--wait")
+    upgrade(fleet, [matcher])
     old = fleet.find("coordinator")[0]
-    stop([old])
-    old.command[0] = RELEASES["0.4.0"]
-    fleet.start(old)
+    roll_back(fleet, old)
     other_setting = edited_policy(fleet, lambda text: text.replace("sample_share = ", "sample_share = 0 # "))
     fleet.tariff("policy", "apply", other_setting, "--coordinators", old.address, "--timeout", 60)
     fleet.start(host, wait=False)

@@ -17,7 +17,6 @@ from pathlib import Path
 import pytest
 
 from harness import ROOT, TARIFF, wait_for
-from known_bug import known_bug, promise
 from operating import ROOMY_FLAGS, ROOMY_FLEET, ask, await_deepest, await_status, edited_policy, region_of
 
 
@@ -281,8 +280,7 @@ def test_only_an_operators_certificate_changes_anything(fleet, tmp_path):
     assert ask(fleet, "policy", "show")["policy"]["pinned_depth"] == "200_none"
 
 
-@known_bug("status lacks matchers' labels, so only a coordinator can tell a label from a typing error")
 def test_a_dry_run_rejects_the_drain_of_an_unknown_label(make_fleet):
     fleet = make_fleet("seed = 1\nduration_s = 3600\nregions.east = { hosts = { gen2 = 2 }, rate = 10 }")
     assert fleet.tariff("drain", "eats", "--timeout", 60, check=False).returncode == 2
-    promise(fleet.tariff("drain", "eats", "--dry-run", check=False).returncode == 2, "the dry run passes")
+    assert fleet.tariff("drain", "eats", "--dry-run", check=False).returncode == 2

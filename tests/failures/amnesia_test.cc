@@ -149,6 +149,7 @@ class Adversary {
     };
     options.parts.host = [=](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
                              Ledger* ledger) {
+      config.last_version = std::make_shared<LaxMemory>();
       if (reboots) config.memory = std::make_shared<budget::SessionMemory>();
       return MakeHost(std::move(config), through(Kind::kHost, network), ranker, lanes, ledger);
     };

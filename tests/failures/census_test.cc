@@ -117,12 +117,14 @@ TEST(UnconfirmedCut, IsMadeUpForThoughNoPlannerOutlivesIt) {
   EXPECT_EQ(trial.Unanswered(8s), 0);
 }
 
-TEST(UnconfirmedCut, IsNotMissedByHostsThatLaterJoinAMatcherWhichWasCutOffAndReplaced) {
+// A matcher is cut off and replaced, and later its hosts join it. Returns the spend under a cap of 3 lanes.
+double LanesBesideAReplacedMatcher(bool restarts) {
   Reshaping trial(Script(28s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 8 }, rate = 500 }"));
   const std::vector<NodeId>& spares = trial.cell(1 - trial.WorkingCell()).matchers;
   trial.Stop(spares);
   trial.Until(4s);
-  std::set<sim::MachineId> island = {trial.WorkingMatcher(), trial.Find(Kind::kGateway)};
+  const NodeId matcher = trial.WorkingMatcher();
+  std::set<sim::MachineId> island = {matcher, trial.Find(Kind::kGateway)};
   const std::vector<NodeId>& hosts = trial.cell(trial.WorkingCell()).hosts;
   trial.Partition(island);
   trial.Until(7s);
@@ -132,9 +134,16 @@ TEST(UnconfirmedCut, IsNotMissedByHostsThatLaterJoinAMatcherWhichWasCutOffAndRep
   trial.Partition(island);
   trial.Until(22s);
   trial.Edit(CapAt(3));
+  if (restarts) trial.Restart({matcher});
   trial.run().Finish();
-  EXPECT_LE(trial.MostLanes(25s, 28s), 1.05 * 3);
+  return trial.MostLanes(25s, 28s);
 }
+
+TEST(UnconfirmedCut, IsNotMissedByHostsThatLaterJoinAMatcherWhichWasCutOffAndReplaced) {
+  EXPECT_LE(LanesBesideAReplacedMatcher(false), 1.05 * 3);
+}
+
+TEST(UnconfirmedCut, NorIfThatMatcherRestarts) { EXPECT_LE(LanesBesideAReplacedMatcher(true), 1.05 * 3); }
 
 TEST(UnconfirmedCut, IsNotMissedByAMatcherThatRestartsInOrderAsItsZoneIsCutOff) {
   Reshaping trial(Script(14s, "regions.east = { hosts = { gen2 = 8 }, rate = 300 }"));
@@ -151,19 +160,37 @@ TEST(UnconfirmedCut, IsNotMissedByAMatcherThatRestartsInOrderAsItsZoneIsCutOff) 
   EXPECT_LE(trial.MostLanes(11s, 14s), 1.05 * 5.5);
 }
 
-TEST(UnconfirmedCut, IsMadeUpForThoughItsHostsWereCutOffAsSoonAsTheyServed) {
-  Reshaping trial(TwoRegions(14s));
+// Three hosts are cut off as soon as they serve. Returns the spend under a later cap of 5 lanes.
+double LanesBesideNewHosts(std::optional<Kind> restarted) {
+  Reshaping trial(TwoRegions(restarted == Kind::kCoordinator ? 20s : 14s));
   const std::vector<NodeId> late(trial.cell(kWest).hosts.begin() + 1, trial.cell(kWest).hosts.end());
   trial.Stop(late);
+  trial.Until(4200ms);
+  if (restarted == Kind::kMatcher) trial.Restart(trial.cell(kWest).matchers);
   trial.Until(5s);
   trial.Start(late);
   trial.Until(5s + 60ms);
   trial.CutOffCell(kWest);
+  if (restarted == Kind::kCoordinator) trial.Restart(trial.All(Kind::kCoordinator));
   trial.Until(8s);
-  for (const NodeId host : late) ASSERT_TRUE(trial.Serving(host));
+  for (const NodeId host : late) EXPECT_TRUE(trial.Serving(host));
   trial.Edit(CapAt(5));
   trial.run().Finish();
-  EXPECT_LE(trial.MostLanes(11s, 14s), 1.05 * 5);
+  return restarted == Kind::kCoordinator ? trial.MostLanes(17s, 20s) : trial.MostLanes(11s, 14s);
+}
+
+TEST(UnconfirmedCut, IsMadeUpForThoughItsHostsWereCutOffAsSoonAsTheyServed) {
+  EXPECT_LE(LanesBesideNewHosts(std::nullopt), 1.05 * 5);
+}
+
+TEST(UnconfirmedCut, IsMadeUpForThoughTheirMatchersHadJustStartedToo) {
+  EXPECT_LE(LanesBesideNewHosts(Kind::kMatcher), 1.05 * 5);
+}
+
+// Hosts serve before the store has counted them, or none could start while it is down.
+TEST(KnownBugOfTheCensus, NewHostsAreMissedIfAllCoordinatorsRestartAsTheyAreCutOff) {
+  const double lanes = LanesBesideNewHosts(Kind::kCoordinator);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lanes, 1.05 * 5), "lanes");
 }
 
 TEST(UnconfirmedCut, CostsNothingForDeadHostsWhoseMatchersHaveIt) {

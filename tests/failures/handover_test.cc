@@ -20,6 +20,7 @@ class Handover : public ::testing::Test {
         config.matchers = matchers_;
         // They would lead it past matchers that are cut off.
         config.coordinators.clear();
+        if (on_new_machine_) config.last_version = std::make_shared<VersionMemory>();
       }
       return MakeHost(std::move(config), network, ranker, lanes, ledger);
     };
@@ -96,6 +97,35 @@ class Handover : public ::testing::Test {
     trial_->Partition({});
     RestartIn(0);
   }
+  // Both matchers agree to a move that one coordinator and the host never hear of, and restart among those.
+  // The host then starts in each cell in turn, and in those of `elsewhere` on a new machine.
+  bool ServesAfterAForgottenMove(const std::set<int>& elsewhere) {
+    Begin(25s, 400);
+    std::set<sim::MachineId> island = {trial_->Find(Kind::kCoordinator, 1), trial_->Find(Kind::kGateway),
+                                       host()};
+    trial_->Partition(island);
+    Wait(3s);
+    ListIn(0);
+    Wait(3s);
+    for (const NodeId matcher : trial_->cell(1).matchers) {
+      trial_->engine().Kill(matcher);
+      island.insert(matcher);
+    }
+    trial_->Partition(island);
+    trial_->Start(trial_->cell(1).matchers);
+    Wait(3s);
+    EXPECT_TRUE(trial_->Serving(trial_->cell(1).matchers[0]));
+    for (const int cell : {0, 1}) {
+      EXPECT_TRUE(cell == 0 || trial_->Serving(host()));
+      trial_->engine().Kill(host());
+      cell == 0 ? void(island.erase(host())) : void(island.insert(host()));
+      trial_->Partition(island);
+      on_new_machine_ = elsewhere.contains(cell);
+      RestartIn(cell);
+      Wait(3s);
+    }
+    return trial_->Serving(host());
+  }
   double Reversions() {
     trial_->Finish();
     return trial_->Figure("host_version_reversions");
@@ -103,6 +133,7 @@ class Handover : public ::testing::Test {
 
   static constexpr uint32_t kMoved = 2;
   std::vector<std::string> matchers_;
+  bool on_new_machine_ = false;
   // These are down during a restore.
   std::vector<NodeId> down_;
   std::optional<Reshaping> trial_;
@@ -197,11 +228,9 @@ TEST_F(Handover, NorDoesOneWhoseFirstMoveCameAfterTheBackup) {
   EXPECT_GT(trial_->Answers(host(), 14s, 16s), 0);
 }
 
-// A vow binds a host's successor only if that has the same contacts. These hosts restart with others, and
+// A vow binds a host's successor only if that has the same contacts. This host restarts with others, and
 // again with the first ones while that vow still runs.
-using KnownBugOfHandovers = Handover;
-
-TEST_F(KnownBugOfHandovers, NorDoesOneThatIsAddedAgainAfterSuchARestore) {
+TEST_F(Handover, NorDoesOneThatIsAddedAgainAfterSuchARestore) {
   Begin(30s, 400);
   ForgetAllAtTheRestore();
   CutOffSecondCellsRouters();
@@ -217,7 +246,7 @@ TEST_F(KnownBugOfHandovers, NorDoesOneThatIsAddedAgainAfterSuchARestore) {
   }
   trial_->Partition({});
   RestartIn(0);
-  KNOWN_TO_FAIL(EXPECT_EQ(Reversions(), 0));
+  EXPECT_EQ(Reversions(), 0);
   EXPECT_GT(trial_->Answers(host(), 27s, 30s), 0);
 }
 
@@ -258,33 +287,21 @@ TEST_F(Handover, AMovedHostServesWhileHalfOfTheCoordinatorsAreDown) {
   EXPECT_TRUE(trial_->Serving(host()));
 }
 
-// Both matchers agree to a move that one coordinator and the host never hear of, and restart among those.
-TEST_F(KnownBugOfHandovers, MatchersThatForgetAMoveOnAPartialReadLetNoRestartedHostServe) {
-  Begin(25s, 400);
-  std::set<sim::MachineId> island = {trial_->Find(Kind::kCoordinator, 1), trial_->Find(Kind::kGateway),
-                                     host()};
-  trial_->Partition(island);
-  Wait(3s);
-  ListIn(0);
-  Wait(3s);
-  for (const NodeId matcher : trial_->cell(1).matchers) {
-    trial_->engine().Kill(matcher);
-    island.insert(matcher);
-  }
-  trial_->Partition(island);
-  trial_->Start(trial_->cell(1).matchers);
-  Wait(3s);
-  ASSERT_TRUE(trial_->Serving(trial_->cell(1).matchers[0]));
-  for (const int cell : {0, 1}) {
-    trial_->engine().Kill(host());
-    cell == 0 ? void(island.erase(host())) : void(island.insert(host()));
-    trial_->Partition(island);
-    RestartIn(cell);
-    Wait(3s);
-    KNOWN_TO_FAIL_IF(cell == 1, EXPECT_EQ(trial_->Serving(host()), cell == 0));
-  }
-  trial_->Finish();
-  KNOWN_TO_FAIL(EXPECT_EQ(trial_->Figure("host_version_reversions"), 0));
+TEST_F(Handover, MatchersThatForgetAMoveOnAPartialReadLetNoRestartedHostServe) {
+  EXPECT_FALSE(ServesAfterAForgottenMove({}));
+  EXPECT_EQ(Reversions(), 0);
+}
+
+TEST_F(Handover, NorOneThatStartsInANewPodEachTime) {
+  EXPECT_FALSE(ServesAfterAForgottenMove({0, 1}));
+  EXPECT_EQ(Reversions(), 0);
+}
+
+// Its own machine and its matchers see just what they would if it had been down meanwhile.
+using KnownBugOfHandovers = Handover;
+TEST_F(KnownBugOfHandovers, AHostThatRanOnAnotherMachineWithinItsVowServesAnOlderVersion) {
+  ServesAfterAForgottenMove({0});
+  KNOWN_TO_FAIL(EXPECT_EQ(Reversions(), 0));
 }
 
 TEST_F(Handover, AMovedHostSoonServes) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "tariff/host/version_memory.h"
 #include "tariff/mesh/role.h"
 
 namespace tariff::lab {
@@ -26,6 +27,11 @@ class Liar : public Network {
  private:
   Network& network_;
   Edit edit_;
+};
+
+// Holds a restarted host to no version, so that the other rules are tried alone.
+struct LaxMemory final : VersionMemory {
+  std::optional<Version> Load(uint64_t /*fleet*/) const override { return Version{}; }
 };
 
 }  // namespace tariff::lab

@@ -140,7 +140,8 @@ class Replayer final : public Liar {
 };
 
 // One host restarts, while `liars` of its two matchers lie. Returns whether it serves again.
-bool ServesAfterRestart(Replayer::Lie lie, int liars, bool knows_coordinators, std::string_view events = "") {
+bool ServesAfterRestart(Replayer::Lie lie, int liars, bool knows_coordinators, std::string_view events = "",
+                        bool remembers = false) {
   std::deque<Replayer> replayers;
   sim::Options options;
   options.parts.matcher = [&](MatcherConfig config, Network& network) {
@@ -148,6 +149,7 @@ bool ServesAfterRestart(Replayer::Lie lie, int liars, bool knows_coordinators, s
   };
   options.parts.host = [&](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
                            Ledger* ledger) {
+    if (!remembers) config.last_version = std::make_shared<LaxMemory>();
     if (!knows_coordinators) config.coordinators.clear();
     return MakeHost(std::move(config), network, ranker, lanes, ledger);
   };
@@ -186,11 +188,9 @@ TEST(AStolenRouterKey, CannotVouchForAVersionBesideAnHonestContact) {
       ServesAfterRestart(Replayer::Lie::kVow, /*liars=*/1, /*knows_coordinators=*/true, kNoCoordinator));
 }
 
-// The host hears the same as if they were honest and nothing had changed. See journal/stolen-keys.md.
-TEST(KnownBug, AStolenRouterKeyAtAllOfAHostsContactsSetsItBackWhileNoCoordinatorAnswers) {
-  EXPECT_NONFATAL_FAILURE(
-      ServesAfterRestart(Replayer::Lie::kVow, /*liars=*/2, /*knows_coordinators=*/true, kNoCoordinator),
-      "went_back");
+TEST(AStolenRouterKey, AtAllOfAHostsContactsCannotSetItBackWhileNoCoordinatorAnswers) {
+  EXPECT_FALSE(ServesAfterRestart(Replayer::Lie::kVow, /*liars=*/2, /*knows_coordinators=*/true,
+                                  kNoCoordinator, /*remembers=*/true));
 }
 
 TEST(KnownBug, AStolenRouterKeysFalseReportsAreBelieved) {

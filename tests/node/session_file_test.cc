@@ -53,5 +53,16 @@ TEST_F(SessionFiles, AreNotReadFromAFolderThatOthersCanWrite) {
   EXPECT_EQ(Open()->Load(), "");
 }
 
+TEST_F(SessionFiles, AVersionGoesToTheSameHostOfTheSameFleetWhateverItsContacts) {
+  HostConfig host{"east", "gen2", 0};
+  OpenVersionFile(folder_, host)->Store(/*fleet=*/1, Version{7});
+  host.matchers = {"other:7100"};
+  EXPECT_EQ(OpenVersionFile(folder_, host)->Load(1), Version{7});
+  EXPECT_EQ(OpenVersionFile(folder_, host)->Load(2), std::nullopt);
+  EXPECT_EQ(OpenVersionFile(folder_, {"east", "gen2", 1})->Load(1), std::nullopt);
+  fs::permissions(folder_, fs::perms::others_write, fs::perm_options::add);
+  EXPECT_EQ(OpenVersionFile(folder_, host)->Load(1), std::nullopt);
+}
+
 }  // namespace
 }  // namespace tariff

@@ -169,6 +169,7 @@ std::shared_ptr<Role> Fleet::BootHost(NodeId id, Machine& machine) {
   config.seed = machine.random().Next();
   if (!sessions_[id]) sessions_[id] = std::make_shared<budget::SessionMemory>();
   config.memory = sessions_[id];
+  config.last_version = last_versions_.try_emplace(id, std::make_shared<VersionMemory>()).first->second;
   Ranker& own = rankers_[node.hardware];
   std::unique_ptr<Ranker> ranker = options_.wrap_ranker ? options_.wrap_ranker(node, own) : nullptr;
   auto ledger = std::make_unique<HostLedger>(

@@ -92,7 +92,8 @@ class Fleet {
   std::map<NodeId, fennel::ValueModel> models_;
   std::deque<RowBuffer> rows_;                                    // by machine
   std::vector<std::shared_ptr<budget::SessionMemory>> sessions_;  // by machine
-  std::vector<NodeId> places_;                                    // by machine; -1 for none
+  std::map<NodeId, std::shared_ptr<VersionMemory>> last_versions_;
+  std::vector<NodeId> places_;  // by machine; -1 for none
   Instant start_{0};
   LeaseWatch leases_;
   Engine engine_;

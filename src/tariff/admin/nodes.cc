@@ -31,6 +31,19 @@ bool HasOpenHost(const wire::Policy& policy, const std::vector<std::string>& hos
   });
 }
 
+absl::Status CheckLabels(const wire::Policy& policy, const absl::flat_hash_set<std::string>& labels,
+                         const wire::ChangeRequest& request) {
+  for (const std::string& name : (request.has_drain() ? request.drain() : request.undrain()).names()) {
+    if (absl::StrContains(name, '/') || Named(policy.regions(), name) != nullptr ||
+        Named(policy.cells(), name) != nullptr || std::ranges::count(policy.drained(), name) > 0 ||
+        std::ranges::count(policy.unlisted_drains(), name) > 0 || labels.contains(name))
+      continue;
+    return absl::InvalidArgumentError(
+        absl::StrCat("there is no region, cell or host ", Quote(name), "; a host is REGION/CLASS/NAME"));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 void ListNodes(const Snapshot& snapshot, const FleetView& view, Status& status) {
@@ -52,6 +65,7 @@ void ListNodes(const Snapshot& snapshot, const FleetView& view, Status& status) 
     Status::Matcher& matcher = matchers[report->matcher()];
     matcher.set_region(report->region());
     matcher.set_silent(age >= kReportLife);
+    matcher.set_cell(report->cell());
     matcher.set_version(report->version());
     for (const wire::CellReport::Pool& pool : report->pools()) {
       if (matcher.silent()) break;
@@ -98,22 +112,26 @@ const wire::CellReport* FindRunning(const FleetView& view, const std::string& na
 
 absl::Status CheckMatchers(const wire::Policy& policy, const FleetView& view,
                            const wire::ChangeRequest& request) {
-  for (const std::string& name : (request.has_drain() ? request.drain() : request.undrain()).names()) {
-    const auto has_label = [&](const auto& heard) { return heard.report->cell() == name; };
-    if (absl::StrContains(name, '/') || Named(policy.regions(), name) != nullptr ||
-        Named(policy.cells(), name) != nullptr || std::ranges::count(policy.drained(), name) > 0 ||
-        std::ranges::count(policy.unlisted_drains(), name) > 0 ||
-        std::ranges::any_of(view.matchers, has_label))
-      continue;
-    return absl::InvalidArgumentError(
-        absl::StrCat("there is no region, cell or host ", Quote(name), "; a host is REGION/CLASS/NAME"));
-  }
+  absl::flat_hash_set<std::string> labels;
+  for (const auto& heard : view.matchers) labels.insert(heard.report->cell());
+  if (absl::Status known = CheckLabels(policy, labels, request); !known.ok()) return known;
   for (const std::string& name : request.retire().names()) {
     if (const wire::CellReport* report = FindRunning(view, name))
       return absl::FailedPreconditionError(
           absl::StrCat("the matcher ", report->matcher(), " is still running; stop it first"));
   }
   return absl::OkStatus();
+}
+
+absl::Status CheckMatchers(const wire::Policy& policy, const Status& status,
+                           const wire::ChangeRequest& request) {
+  absl::flat_hash_set<std::string> labels;
+  for (const Status::Matcher& matcher : status.matchers()) {
+    // A coordinator of 0.4.0 states no labels.
+    if (!matcher.silent() && !matcher.has_cell()) return absl::OkStatus();
+    if (matcher.has_cell()) labels.insert(matcher.cell());
+  }
+  return CheckLabels(policy, labels, request);
 }
 
 std::vector<std::string> RunningHosts(const Status& status) {

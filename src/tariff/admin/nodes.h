@@ -21,6 +21,9 @@ const wire::CellReport* FindRunning(const FleetView& view, const std::string& na
 // is heard.
 absl::Status CheckMatchers(const wire::Policy& policy, const FleetView& view,
                            const wire::ChangeRequest& request);
+// The first of those, for a dry run.
+absl::Status CheckMatchers(const wire::Policy& policy, const wire::FleetStatus& status,
+                           const wire::ChangeRequest& request);
 
 // Those that are at work, or would be if they were not drained.
 std::vector<std::string> RunningHosts(const wire::FleetStatus& status);

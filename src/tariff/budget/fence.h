@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <set>
+#include <string>
 
 #include "tariff/budget/terms.h"
 #include "tariff/wire/link.pb.h"
@@ -23,6 +25,17 @@ class Fence {
     const Duration silence = FromStamp(of_matcher.echo_us()) - std::max(*its, *heard_at_);
     return std::chrono::abs(*its - *heard_at_) < kTogether + (NoShorter(silence) - silence);
   }
+  // One that has restarted since does not know when it lost them, so the verdict on its predecessor stands.
+  bool Allows(const std::string& matcher, const wire::Beat& beat) const {
+    return HeardAt(beat) ? Allows(beat) : !barred_.contains(matcher);
+  }
+  void OnMatcher(const std::string& matcher, const wire::Beat& beat) {
+    if (Allows(matcher, beat)) {
+      barred_.erase(matcher);
+    } else {
+      barred_.insert(matcher);
+    }
+  }
   // A host is heard through the matcher that it is attached to.
   void OnOwnMatcher(const wire::Beat& beat) {
     if (Allows(beat)) heard_at_ = std::max(heard_at_, HeardAt(beat));
@@ -37,6 +50,7 @@ class Fence {
   }
 
   std::optional<Time> heard_at_;
+  std::set<std::string> barred_;
 };
 
 }  // namespace tariff::budget

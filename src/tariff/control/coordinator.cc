@@ -4,7 +4,6 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/change.h"
 #include "tariff/control/mesh_coordinator.h"
-#include "tariff/control/overdue_caps.h"
 
 namespace tariff {
 namespace {
@@ -195,8 +194,9 @@ void MeshCoordinator::DoRound(Time now) {
   quorum_.SetReadStore(store_.VouchesForKnown());
   quorum_.OnTick(now);
   AssureStore();
-  if (quorum_.released())
-    ceilings_ = CeilingsForOverdueCaps(now, TimeOfDay(now), *quorum_.released(), reports_);
+  // One that has restarted among too few colleagues has released nothing.
+  if (const SnapshotPtr& in_force = quorum_.released() ? quorum_.released() : snapshot())
+    overdue_caps_.Update(now, TimeOfDay(now), *in_force, reports_, demand_);
   gateway_lists_.Tick(now, *this);
   registrar_.Tick(now, matchers_);
   learning_.Tick(now, reaches_store && !store_.Behind());
@@ -221,6 +221,8 @@ void MeshCoordinator::DoRound(Time now) {
   }
   // A version that cannot be released would only hold up the nodes that catch up from the store.
   if (!snapshot() || !CanWrite(now)) return;
+  if (std::optional<wire::State> next = refill_.GiveUpEarlier(now, LostVersions()))
+    return Write(now, version(), *std::move(next));
   if (std::optional<wire::State> next = refill_.StoreRoutersCopy())
     return Write(now, version(), *std::move(next));
   if (std::optional<wire::State> next = lost_hosts_.Propose(now))

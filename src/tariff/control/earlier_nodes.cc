@@ -14,12 +14,12 @@ absl::Status CheckDrainsAreHeeded(Time now, const ReportBook& reports, const wir
   for (const wire::CellReport* report : reports.Matchers(now)) {
     if (report->heeds_unlisted_drains()) continue;
     for (const std::string& name : after.unlisted_drains()) {
-      const bool runs =
-          name == report->cell() || (name.starts_with(report->region() + "/") && reports.MayRun(name));
-      if (!runs || std::ranges::count(before.unlisted_drains(), name) > 0) continue;
+      // A host that has stopped may be started again.
+      const bool feeds = name == report->cell() || name.starts_with(report->region() + "/");
+      if (!feeds || std::ranges::count(before.unlisted_drains(), name) > 0) continue;
       return absl::FailedPreconditionError(absl::StrCat(
           "the matcher ", report->matcher(), " is of an earlier release, and keeps ", name,
-          " drained only while a cell lists it; upgrade the matchers, or stop ", name, " first"));
+          " drained only while a cell lists it; upgrade the matchers, or stop and undrain ", name, " first"));
     }
   }
   return absl::OkStatus();

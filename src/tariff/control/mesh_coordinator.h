@@ -12,6 +12,7 @@
 #include "tariff/control/leasing.h"
 #include "tariff/control/lost_hosts.h"
 #include "tariff/control/operator_desk.h"
+#include "tariff/control/overdue_caps.h"
 #include "tariff/control/planner.h"
 #include "tariff/control/quorum.h"
 #include "tariff/control/refill.h"
@@ -22,7 +23,6 @@
 #include "tariff/control/stage_watch.h"
 #include "tariff/control/store_link.h"
 #include "tariff/mesh/mesh_role.h"
-#include "tariff/policy/cap_times.h"
 #include "tariff/policy/stored_form.h"
 
 namespace tariff {
@@ -116,8 +116,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     beat.set_reaches_control(peer.Is(wire::Hello::COORDINATOR) ? store_.Reachable(now) : AnswersReads(now));
     beat.set_apart(!quorum_.HearsMajority(now));
-    if (ceilings_.contains(peer.hello.region())) beat.set_ceiling(ceilings_[peer.hello.region()]);
-    if (snapshot() && HasWaitingCap(snapshot()->policy())) beat.set_fleet_ms(TimeOfDay(now).reached_ms());
+    overdue_caps_.FillBeat(now, peer.hello.region(), beat);
     beat.set_vouches(quorum_.caught_up() && !IsOutsideHistory());
     if (!peer.Is(wire::Hello::COORDINATOR)) return;
     *beat.mutable_tip() = tip();
@@ -223,7 +222,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   Colleagues colleagues_{*this};
   FleetClock clock_{config_.name, config_.unix_ms};
   // By region, for caps whose start is not stored in time.
-  std::map<std::string, float> ceilings_;
+  OverdueCaps overdue_caps_;
   DemandTracker demand_;
   Planner planner_{config_.learning};
   EndedDrains drains_;

@@ -1,41 +1,135 @@
 #include "tariff/control/overdue_caps.h"
 
 #include <algorithm>
+#include <functional>
+#include <numeric>
 #include <optional>
-#include <vector>
 
+#include "tariff/budget/terms.h"
 #include "tariff/policy/cap_times.h"
+#include "tariff/policy/census_rows.h"
 #include "tariff/policy/named.h"
 
 namespace tariff {
 namespace {
 
-// Those of the hosts that can get work. Any that are counted but not heard are taken to.
-LaneTotals WorkingLanes(Time now, const Snapshot& snapshot, const ReportBook& reports) {
-  std::vector<double> unheard = CountedLanes(snapshot.state()).regions;
-  LaneTotals lanes{std::vector<double>(unheard.size())};
-  for (const wire::CellReport* report : reports.Matchers(now)) {
-    const std::optional<int> region = snapshot.FindRegion(report->region());
-    for (const wire::CellReport::Pool& pool : report->pools()) {
-      const auto* hardware = Named(snapshot.policy().classes(), pool.hardware());
-      if (!region || hardware == nullptr) continue;
-      lanes.regions[*region] += 1.0 * pool.usable_hosts() * hardware->lanes();
-      unheard[*region] -= 1.0 * pool.live_hosts() * hardware->lanes();
-    }
-  }
-  for (size_t region = 0; region < unheard.size(); ++region) {
-    lanes.regions[region] += std::max(unheard[region], 0.0);
-    lanes.fleet += lanes.regions[region];
-  }
-  return lanes;
+// For this long, a host that moves can be in two matchers' reports.
+constexpr Duration kMove = FromMillis(750);
+// Each new ceiling goes to every host, so one that follows demand moves only by this much.
+constexpr double kStep = 0.02;
+
+void Append(double lanes, LaneTotals& totals) {
+  totals.regions.push_back(lanes);
+  totals.fleet += lanes;
 }
 
 }  // namespace
 
-std::map<std::string, float> CeilingsForOverdueCaps(Time now, const wire::FleetTime& time,
-                                                    const Snapshot& snapshot, const ReportBook& reports) {
-  if (!HasWaitingCap(snapshot.policy())) return {};
-  return CeilingsForOverdueCaps(time, snapshot.policy(), WorkingLanes(now, snapshot, reports));
+void OverdueCaps::Region::NoteLive(Time now, double lanes) {
+  live.emplace_back(now, lanes);
+  while (live.size() > 1 && live[1].first <= now - kMove) live.pop_front();
+  if (live.front().first > now - kMove) return;
+  for (const auto& [at, earlier] : live) lanes = std::min(lanes, earlier);
+  most_lanes = std::max(most_lanes, lanes);
+}
+
+std::vector<OverdueCaps::Heard> OverdueCaps::Hear(Time now, const Snapshot& snapshot,
+                                                  const ReportBook& reports) {
+  std::vector<Heard> regions(snapshot.policy().regions_size());
+  for (const wire::CellReport* report : reports.Matchers(now)) {
+    const std::optional<int> region = snapshot.FindRegion(report->region());
+    if (!region) continue;
+    Heard& heard = regions[*region];
+    heard.any_matcher = true;
+    const wire::Census* row = FindCensus(snapshot.state(), report->region());
+    if (row != nullptr && Named(row->matchers(), report->matcher()) != nullptr &&
+        report->version() >= snapshot.state().change().version())
+      ++heard.informed_matchers;
+    const auto& yields = snapshot.plan().regions(*region).baseline_yields();
+    for (const wire::CellReport::Pool& pool : report->pools()) {
+      const std::optional<int> hardware = snapshot.FindClass(pool.hardware());
+      if (!hardware) continue;
+      const double lanes = snapshot.policy().classes(*hardware).lanes();
+      heard.live += lanes * pool.live_hosts();
+      heard.usable += lanes * pool.usable_hosts();
+      heard.room += *hardware < yields.size() ? lanes * pool.usable_hosts() * yields[*hardware] : 0;
+    }
+  }
+  return regions;
+}
+
+void OverdueCaps::Adopt(const Snapshot& snapshot) {
+  version_ = snapshot.version();
+  counted_ = CountedLanes(snapshot.state());
+  const uint64_t change = snapshot.state().change().version();
+  if (std::exchange(change_, change) != change) regions_.clear();
+  regions_.resize(counted_.regions.size());
+  for (size_t index = 0; index < regions_.size(); ++index)
+    regions_[index] = {.most_lanes = counted_.regions[index], .informed = regions_[index].informed};
+}
+
+void OverdueCaps::Update(Time now, const wire::FleetTime& time, const Snapshot& snapshot,
+                         const ReportBook& reports, const DemandTracker& demand) {
+  const wire::Policy& policy = snapshot.policy();
+  if (!HasWaitingCap(policy)) {
+    *this = {};
+    return;
+  }
+  if (version_ != snapshot.version()) Adopt(snapshot);
+  const Count count = Recount(now, snapshot, Hear(now, snapshot, reports));
+  epoch_.reset();
+  if (time.reached_ms() != 0) epoch_ = now - std::chrono::milliseconds(time.reached_ms());
+  stated_.clear();
+  if (!std::ranges::equal(count.working.regions, counted_.regions, std::less_equal())) {
+    for (const double region : count.working.regions) stated_.push_back(static_cast<float>(region));
+    stated_.push_back(static_cast<float>(count.working.fleet));
+  }
+  ceilings_ = CeilingsForOverdueCaps(time, policy, count.working);
+  const std::vector<double> rates = demand.Rates();
+  if (count.room <= 0) return;
+  const double baselines = budget::kHeadroom * std::reduce(rates.begin(), rates.end()) / count.room;
+  MakeUp(time, policy, count, kStep * std::ceil(baselines / kStep));
+}
+
+OverdueCaps::Count OverdueCaps::Recount(Time now, const Snapshot& snapshot, const std::vector<Heard>& heard) {
+  Count count;
+  for (int index = 0; index < std::ssize(regions_); ++index) {
+    Region& region = regions_[index];
+    const Heard& its = heard[index];
+    const wire::Census* row = FindCensus(snapshot.state(), snapshot.policy().regions(index).name());
+    region.informed |=
+        (its.any_matcher && (row == nullptr || its.informed_matchers == row->matchers_size())) ||
+        (row != nullptr && row->reached() >= change_);
+    region.NoteLive(now, its.live);
+    const double silent = std::max(region.most_lanes - its.live, 0.0);
+    Append(its.usable, count.heard);
+    Append(silent, count.silent);
+    Append(its.usable + silent, count.working);
+    Append(silent > 0 ? region.most_lanes : counted_.regions[index], count.known_to_silent);
+    count.room += its.room;
+  }
+  return count;
+}
+
+void OverdueCaps::MakeUp(const wire::FleetTime& time, const wire::Policy& policy, const Count& count,
+                         double least) {
+  const std::map<std::string, float> theirs = CeilingsForOverdueCaps(time, policy, count.known_to_silent);
+  LaneTotals taken;
+  for (int index = 0; index < policy.regions_size(); ++index) {
+    const auto own = regions_[index].informed ? theirs.find(policy.regions(index).name()) : theirs.end();
+    Append(count.silent.regions[index] * (own != theirs.end() ? own->second : policy.host_budget()), taken);
+  }
+  for (const auto& [region, left] : CeilingsForOverdueCaps(time, policy, count.heard, taken)) {
+    if (ceilings_.contains(region))
+      ceilings_[region] = std::min(ceilings_[region], std::max(left, static_cast<float>(least)));
+  }
+}
+
+void OverdueCaps::FillBeat(Time now, const std::string& region, wire::Beat& beat) const {
+  if (!epoch_) return;
+  beat.set_fleet_ms((now - *epoch_) / std::chrono::milliseconds(1));
+  if (ceilings_.contains(region)) beat.set_ceiling(ceilings_.at(region));
+  beat.mutable_working_lanes()->Assign(stated_.begin(), stated_.end());
 }
 
 }  // namespace tariff

@@ -1,15 +1,75 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <optional>
 #include <string>
+#include <utility>
+#include <vector>
 
+#include "tariff/control/demand_tracker.h"
 #include "tariff/control/report_book.h"
-#include "tariff/wire/admin.pb.h"
+#include "tariff/policy/budgets.h"
+#include "tariff/wire/link.pb.h"
 
 namespace tariff {
 
-// As in policy/cap_times.h, for the hosts that a coordinator takes to be at work.
-std::map<std::string, float> CeilingsForOverdueCaps(Time now, const wire::FleetTime& time,
-                                                    const Snapshot& snapshot, const ReportBook& reports);
+// The ceilings of policy/cap_times.h, for the hosts that a coordinator takes to be at work. Those that it
+// hears give up depth, but no baselines, for silent ones that may take more than an equal share.
+class OverdueCaps {
+ public:
+  void Update(Time now, const wire::FleetTime& time, const Snapshot& snapshot, const ReportBook& reports,
+              const DemandTracker& demand);
+  // For a router of that region, with what it would need to work out a ceiling alone. The time says that the
+  // ceiling has been worked out.
+  void FillBeat(Time now, const std::string& region, wire::Beat& beat) const;
+
+ private:
+  // What the latest reports say of one region, in lanes.
+  struct Heard {
+    double live = 0;
+    double usable = 0;
+    // The baselines a second that those can answer.
+    double room = 0;
+    bool any_matcher = false;
+    // Of the census's matchers, those that have the last change.
+    int informed_matchers = 0;
+  };
+  // What it has seen of one region under this version.
+  struct Region {
+    // The most that were counted or live, and the latest live ones.
+    double most_lanes = 0;
+    std::deque<std::pair<Time, double>> live{};
+    // All its matchers have had the last change, and so know of the cap.
+    bool informed = false;
+
+    void NoteLive(Time now, double lanes);
+  };
+  struct Count {
+    // Those that can get work, those that are no longer heard, and both.
+    LaneTotals heard;
+    LaneTotals silent;
+    LaneTotals working;
+    // Hosts that are cut off know of none that have joined elsewhere since.
+    LaneTotals known_to_silent;
+    double room = 0;
+  };
+
+  static std::vector<Heard> Hear(Time now, const Snapshot& snapshot, const ReportBook& reports);
+  void Adopt(const Snapshot& snapshot);
+  Count Recount(Time now, const Snapshot& snapshot, const std::vector<Heard>& heard);
+  // Lowers the ceilings, but not below `least`.
+  void MakeUp(const wire::FleetTime& time, const wire::Policy& policy, const Count& count, double least);
+
+  Version version_{};
+  uint64_t change_ = 0;
+  LaneTotals counted_;
+  std::vector<Region> regions_;
+  // When the fleet's time was 0.
+  std::optional<Time> epoch_;
+  // As in `Beat.working_lanes`.
+  std::vector<float> stated_;
+  std::map<std::string, float> ceilings_;
+};
 
 }  // namespace tariff

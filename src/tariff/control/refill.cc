@@ -131,12 +131,6 @@ std::optional<wire::State> Refill::StoreRoutersCopy() const {
   if (!SurelyLacks(own, tip)) return std::nullopt;
   wire::State next = own;
   next.set_version(own.version() + 1);
-  // This process has followed the store since that restore, so one that it does not know came before.
-  if (HasRestore(own, witnessed_restore_) && !HasRestore(routers_copy_->state(), witnessed_restore_) &&
-      tip.restore() != 0 && !HasRestore(own, tip.restore())) {
-    for (const uint64_t id : routers_copy_->state().lineage().restores()) ListEarlierRestore(id, next);
-    return next;
-  }
   // Only a copy that adds to the kept one takes its place.
   if (AwaitsRestore(own, kRoutersAsHolder)) {
     const wire::LineageTip& kept = own.lost_versions().at(kRoutersAsHolder);
@@ -146,6 +140,19 @@ std::optional<wire::State> Refill::StoreRoutersCopy() const {
   next.set_other_history(routers_copy_->packing().abridged() + routers_copy_->packing().tables());
   if (next.other_history().size() + mesh_.snapshot()->Record().size() > kMostBytesWithCopy)
     next.clear_other_history();
+  return next;
+}
+
+std::optional<wire::State> Refill::GiveUpEarlier(Time now, const Claims& claims) const {
+  const wire::State& own = mesh_.snapshot()->state();
+  std::optional<wire::State> next;
+  const auto weigh = [&](const wire::LineageTip& tip) {
+    if (Replaces(next ? *next : own, tip) || !witness_.CameBefore(now, tip)) return;
+    if (!next) next.emplace(own).set_version(own.version() + 1);
+    GiveUpLater(tip, *next);
+  };
+  for (const SnapshotPtr& copy : Choices()) weigh(TipOf(copy->state()));
+  for (const auto& [holder, tip] : Histories(now, claims)) weigh(tip);
   return next;
 }
 
@@ -330,9 +337,7 @@ std::optional<wire::State> Refill::TakenUp(Time now, const wire::FleetTime& time
         if (!AccountsFor(state, tip)) GiveUpClaim(tip, state);
       }
     }
-    // The backup was numbered by a member's clock, in microseconds.
-    const auto made_ms = static_cast<int64_t>(Number(restored.version()) / 1000);
-    if (!sure) GiveUpUntil(time.passed_ms() == 0 ? made_ms : std::min(made_ms, time.passed_ms()), state);
+    if (!sure) MarkAsBlind(state);
     EnterRestore(IdOfRestore(restored.state()), time.latest_ms(), state);
   }
   OpenFloors(now, reports_, state);
@@ -342,10 +347,13 @@ std::optional<wire::State> Refill::TakenUp(Time now, const wire::FleetTime& time
 
 std::optional<wire::State> Refill::Propose(Time now, const wire::FleetTime& time, const Claims& claims) {
   if (const SnapshotPtr restored = store_.BareRestore()) {
-    witnessed_restore_ = IdOfRestore(restored->state());
+    if (store_.Reachable(now)) witness_.OnBareRestore(IdOfRestore(restored->state()));
     return TakenUp(now, time, *restored, claims);
   }
   if (!mesh_.snapshot()) return First();
+  if (store_.LacksOnlyRival() && store_.Behind() == mesh_.version()) {
+    if (std::optional<wire::State> next = GiveUpEarlier(now, claims)) return next;
+  }
   const SnapshotPtr kept = Fullest();
   return kept && HasSeenTheNewest(now, *kept) ? std::optional(Refilled(*kept)) : std::nullopt;
 }

@@ -8,6 +8,7 @@
 #include "tariff/control/coordinator.h"
 #include "tariff/control/quorum.h"
 #include "tariff/control/report_book.h"
+#include "tariff/control/restore_witness.h"
 #include "tariff/control/store_link.h"
 
 namespace tariff {
@@ -43,6 +44,8 @@ class Refill {
   // The next version, if the store has yet to keep that copy. Its holders may restart, and so may the
   // coordinators.
   std::optional<wire::State> StoreRoutersCopy() const;
+  // The next version, if nodes have returned with histories that came before a blind restore.
+  std::optional<wire::State> GiveUpEarlier(Time now, const Claims& claims) const;
   // The coordinator has a newer version.
   void OnVersion();
   // Whether a change is known that its version lacks, and that no operator has given up.
@@ -93,8 +96,7 @@ class Refill {
   // The one that its version keeps, and the bytes of that.
   SnapshotPtr stored_copy_;
   std::string stored_bytes_;
-  // The last restore that this process has found in the store before anyone took it up.
-  uint64_t witnessed_restore_ = 0;
+  RestoreWitness witness_{mesh_, quorum_};
 };
 
 }  // namespace tariff

@@ -66,7 +66,7 @@ class Relay final : public RouterRole {
     beat.set_apart(IsApart(now));
     if (peer.hello.region() != self().region()) return;
     beat.set_ceiling(Ceiling(now));
-    beat.set_fleet_ms(FleetMs(now));
+    cap_clock().FillBeat(now, peer, beat);
   }
   Time NextTick() const override { return std::min(tick_at_, NextUplinkTick()); }
   void OnTick(Time now) override;

@@ -96,9 +96,9 @@ class Gateway final : public RouterRole {
   void OnVersion(Time now) override;
   bool CanWait(const Peer& peer) const override { return wide() && peer.beat.reaches_control(); }
   Duration WishedPeriod(Time now, const Peer& peer) const override;
-  void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
+  void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     beat.set_reaches_control(ReachesControl(now));
-    beat.set_fleet_ms(FleetMs(now));
+    cap_clock().FillBeat(now, peer, beat);
   }
   Time NextTick() const override {
     return std::min({calls_.dispatcher().NextWake(), streams_.NextPulse(), reports_.NextWake(),

@@ -71,6 +71,18 @@ void CatchingUp::FillBeat(Time now, const Peer& matcher, bool caught_up, wire::B
     beat.mutable_uncapped()->set_age_us((now - kept->second.given_after).count());
   }
   if (!contacts_.empty()) *beat.mutable_vow() = vows_.Make(now, caught_up ? host_.version() : Version{});
+  // Files that nobody writes are cleared away, and no version comes while no coordinator runs.
+  if (caught_up && now > remembered_at_ + budget::kFloorTerm / 2) Remember(now);
+}
+
+void CatchingUp::Remember(Time now) {
+  remembered_at_ = now;
+  if (memory_ != nullptr) memory_->Store(host_.self().fleet(), host_.version());
+}
+
+bool CatchingUp::HasRememberedVersion() const {
+  const std::optional<Version> last = memory_ != nullptr ? memory_->Load(host_.self().fleet()) : std::nullopt;
+  return last && *last <= host_.version();
 }
 
 bool CatchingUp::CaughtUp(Time now) {
@@ -88,7 +100,7 @@ bool CatchingUp::CaughtUp(Time now) {
     words.push_back({matcher->second, &peer->beat, peer->heard_at});
     unheard.erase(peer->address);
   }
-  if (!unheard.empty() || !vows_.Vouch(words, host_.version())) return false;
+  if (!unheard.empty() || !vows_.Vouch(words, host_.version()) || !HasRememberedVersion()) return false;
   if (now < awaited_until_) vouched_at_ = awaited_until_;
   return now >= awaited_until_;
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "tariff/host/version_memory.h"
 #include "tariff/membership/vows.h"
 #include "tariff/mesh/mesh_role.h"
 
@@ -14,14 +15,16 @@ namespace tariff {
 // Whether a host's version is as new as any that it had before it restarted: by a read that a coordinator
 // has signed, or else by its matchers' word. Any router's key can give that word, so it counts only while no
 // coordinator tells the host that a read can be had. For its successor's sake, a host with contacts keeps to
-// vows (membership/README.md).
+// vows (membership/README.md). Those bind no process with other contacts, so every host also leaves its
+// version in the machine's memory.
 class CatchingUp {
  public:
   // Vows need `contacts` to be the addresses that matchers advertise. `name` is the same after a restart.
-  CatchingUp(Time started, MeshRole& host, Notary* notary, std::vector<std::string> contacts,
-             const std::string& name, uint64_t seed)
+  CatchingUp(Time started, MeshRole& host, Notary* notary, VersionMemory* memory,
+             std::vector<std::string> contacts, const std::string& name, uint64_t seed)
       : host_(host),
         notary_(notary),
+        memory_(memory),
         contacts_(std::move(contacts)),
         vows_(started, membership::VowKey(name), seed) {}
 
@@ -33,6 +36,8 @@ class CatchingUp {
   void OnMessage(const Peer& matcher, const wire::Message& message);
   void FillBeat(Time now, const Peer& matcher, bool caught_up, wire::Beat& beat);
   bool CaughtUp(Time now);
+  // The host has caught up, and is about to serve on its version.
+  void Remember(Time now);
   // Whether a vow stands between it and one of its matchers. A contact could end that.
   bool Bound(Time now) const;
 
@@ -52,12 +57,15 @@ class CatchingUp {
   };
 
   void Rename();
+  bool HasRememberedVersion() const;
   void OnRead(const Peer& matcher, const wire::ReadReply& reply);
   Time NextRelease() const;
   Time FreeAt(Version version) const;
 
   MeshRole& host_;
   Notary* notary_;
+  VersionMemory* memory_;
+  Time remembered_at_ = kLongAgo;
   std::string nonce_ = host_.SecretFor("read");
   std::vector<std::string> contacts_;
   membership::Vows vows_;

@@ -19,6 +19,7 @@
 #include "tariff/host/scheduler.h"
 #include "tariff/host/sublease.h"
 #include "tariff/mesh/candidates.h"
+#include "tariff/mesh/cap_clock.h"
 #include "tariff/mesh/cause.h"
 #include "tariff/mesh/latencies.h"
 #include "tariff/mesh/mesh_role.h"
@@ -92,8 +93,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     const uint64_t process = ProcessSeed(network().notary(), config_.seed);
     allowance_ = MakeSublease(now, *this, scheduler_, ledger_, process, config_.memory);
     const std::string& name = config_.any_number && !config_.family.empty() ? config_.family : self().name();
-    catching_up_ =
-        std::make_unique<CatchingUp>(now, *this, network().notary(), config_.matchers, name, process);
+    catching_up_ = std::make_unique<CatchingUp>(now, *this, network().notary(), config_.last_version.get(),
+                                                config_.matchers, name, process);
     if (!config_.coordinators.empty()) catching_up_->AwaitCoordinators(now);
     matchers_.Start(now, allowance_->place());
   }
@@ -131,10 +132,11 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     if (peer.IsControl()) return;
     matchers_.FillBeat(now, peer, beat);
     // No matcher gives work to a host that is attached to none.
-    if (!fence_.Allows(peer.beat)) beat.clear_matcher();
+    if (!fence_.Allows(peer.hello.name(), peer.beat)) beat.clear_matcher();
     beat.set_shard(matchers_.shard());
     beat.set_trusted(matchers_.HasCurrentVersion(now));
     allowance_->FillBeat(now, peer, beat);
+    cap_clock_.FillBeat(now, peer, beat);
     beat.set_vouches(current_);
     beat.set_first_version(Number(current_ ? first_version_ : version()));
     catching_up_->FillBeat(now, peer, current_, beat);
@@ -207,10 +209,13 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   std::unique_ptr<Allowance> allowance_;
   std::unique_ptr<CatchingUp> catching_up_;
   budget::Fence fence_;
+  CapClock cap_clock_{*this};
   MatcherLinks matchers_{
       *this,
       ContactsOf(config_),
-      {[this](const Peer& matcher) { return allowance_->CanBeFedBy(matcher) && fence_.Allows(matcher.beat); },
+      {[this](const Peer& matcher) {
+         return allowance_->CanBeFedBy(matcher) && fence_.Allows(matcher.hello.name(), matcher.beat);
+       },
        [this](Time now, const Peer& matcher) { return allowance_->ShelterAt(now, matcher); },
        [this](Time now, const membership::Place& place) { allowance_->MoveTo(now, place); },
        [this](Time now) { return !current_ || catching_up_->Bound(now); },
@@ -268,6 +273,7 @@ void HostRole::Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_
 
 void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (message.has_beat() && SeatOf(peer) == 0) fence_.OnOwnMatcher(peer.beat);
+  if (message.has_beat() && !peer.IsControl()) fence_.OnMatcher(peer.hello.name(), peer.beat);
   matchers_.OnMessage(now, peer, message);
   if (peer.IsControl() || allowance_->OnMessage(now, peer, message)) return;
   if (message.has_work()) return OnWork(now, peer, *message.mutable_work());
@@ -292,6 +298,7 @@ void HostRole::OnVersion(Time now) {
 }
 
 void HostRole::Apply(Time now) {
+  catching_up_->Remember(now);
   const Snapshot& state = *snapshot();
   const std::vector<std::string> scorers(self().scorers().begin(), self().scorers().end());
   latencies_.Adopt(

@@ -8,6 +8,7 @@
 #include "tariff/host/lanes.h"
 #include "tariff/host/ledger.h"
 #include "tariff/host/ranker.h"
+#include "tariff/host/version_memory.h"
 #include "tariff/mesh/role.h"
 
 namespace tariff {
@@ -34,6 +35,8 @@ struct HostConfig {
   uint64_t origin = 0;
   // Without it, a host that restarts under a cap needs a planner.
   std::shared_ptr<budget::SessionMemory> memory{};
+  // Without it, a host that restarts needs a read.
+  std::shared_ptr<VersionMemory> last_version{};
 };
 
 // Runs baselines first, buys optional steps by worth per cost, and meters its allowance.

@@ -12,6 +12,7 @@
 #include "tariff/membership/vows.h"
 #include "tariff/mesh/matcher_directory.h"
 #include "tariff/mesh/router_role.h"
+#include "tariff/policy/census_rows.h"
 #include "tariff/policy/lineage.h"
 #include "tariff/policy/named.h"
 
@@ -322,6 +323,7 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   beat.set_serving(serving_);
   beat.set_trusted(budget_->trusted());
   budget_->FillBeat(now, peer, beat);
+  cap_clock().FillBeat(now, peer, beat);
   if (peer.Is(wire::Hello::HOST)) {
     beat.set_leaving(leaving());
     beat.set_unheard_us(heard_at_ == kNever ? -1 : heard_at_ >= surveyed_at_ ? 0 : (now - heard_at_).count());
@@ -388,10 +390,7 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     directory_.OnLists(peer, message.matcher_lists());
     return Place();
   }
-  // A matcher that is starting names its first hosts in its own reports.
-  if (from_host && message.has_read_request() && !peer.beat.serving() &&
-      now > started_at_ + 4 * kReportPeriod)
-    ReportArrival(now, peer);
+  if (from_host && message.has_read_request() && !peer.beat.serving()) ReportArrival(now, peer);
   if (!message.has_beat()) return OnUplinkMessage(now, peer, message);
   if (from_host || peer.Is(wire::Hello::GATEWAY)) orders_.OnBeat(now, peer);
   if (from_host) AnnounceAndReport(now);
@@ -457,6 +456,9 @@ void Matcher::AnnounceAndReport(Time now) {
 
 // It goes ahead of the host's read, so that the host is counted even if it is cut off as soon as it serves.
 void Matcher::ReportArrival(Time now, const Peer& host) {
+  // Until its first census, a new region counts for the hosts that it expects.
+  const wire::Census* row = FindCensus(snapshot()->state(), self().region());
+  if ((row == nullptr || row->version() == 0) && now <= started_at_ + 4 * kReportPeriod) return;
   wire::Message message;
   wire::CellReport& report = *message.mutable_cell_report();
   report.set_arrivals(true);

@@ -11,10 +11,6 @@ namespace {
 
 constexpr Duration kReadRetry = FromMillis(300);
 constexpr Duration kUplinkRetry = FromMillis(50);
-// Beyond any cap's start, and still a Duration.
-constexpr int64_t kLatestMs = int64_t{1} << 50;
-// A beat's ceiling can be older than its time, but not by this much.
-constexpr int64_t kStaleSeconds = 3;
 
 bool Leads(Time now, const Peer& peer) {
   return !peer.Is(wire::Hello::HOST) && peer.beat.reaches_control() && peer.IsFresh(now);
@@ -42,22 +38,8 @@ bool RouterRole::IsApart(Time now) const {
                               [&](const Peer* peer) { return Leads(now, *peer) && !peer->beat.apart(); });
 }
 
-int64_t RouterRole::FleetMs(Time now) {
-  if (!snapshot() || !HasWaitingCap(snapshot()->policy())) {
-    fleet_epoch_.reset();
-    return 0;
-  }
-  int64_t latest_ms = 0;
-  for (const Peer* peer : fleet_epoch_ ? coordinators() : peers()) {
-    if (peer->IsFresh(now) && !peer->Is(wire::Hello::HOST))
-      latest_ms = std::max(latest_ms, std::min(peer->beat.fleet_ms(), kLatestMs));
-  }
-  if (latest_ms > 0) fleet_epoch_ = now - std::chrono::milliseconds(latest_ms);
-  return fleet_epoch_ ? (now - *fleet_epoch_) / std::chrono::milliseconds(1) : 0;
-}
-
 float RouterRole::Ceiling(Time now) {
-  const int64_t fleet_ms = FleetMs(now);
+  const int64_t fleet_ms = cap_clock_.FleetMs(now);
   if (fleet_ms == 0) return ceiling_ = 0;
   std::optional<float> lowest;
   for (const Peer* peer : coordinators()) {
@@ -68,21 +50,12 @@ float RouterRole::Ceiling(Time now) {
   }
   if (lowest) {
     ceiling_ = *lowest < 1 ? *lowest : 0;
-    stated_ = {ceiling_, fleet_ms, snapshot()->state().change().version()};
   } else if (now >= ceiling_at_ + kBeatPeriod) {
     ceiling_at_ = now;
     wire::FleetTime time;
     time.set_reached_ms(fleet_ms);
     time.set_passed_ms(fleet_ms);
-    ceiling_ = CeilingsForOverdueCaps(time, snapshot()->policy(),
-                                      CountedLanes(snapshot()->state()))[self().region()];
-    // The census lacks hosts that have joined since the store last took a write.
-    const auto has_since_ended = [&](const wire::Policy::PowerCap& cap) {
-      return cap.start() != 0 && Ends(time, cap) && cap.end() > stated_.fleet_ms / 1000 - kStaleSeconds;
-    };
-    if (stated_.ceiling > 0 && stated_.change == snapshot()->state().change().version() &&
-        std::ranges::none_of(snapshot()->policy().power_caps(), has_since_ended))
-      ceiling_ = std::min(stated_.ceiling, ceiling_ > 0 ? ceiling_ : 1);
+    ceiling_ = CeilingsForOverdueCaps(time, snapshot()->policy(), cap_clock_.WorkingLanes())[self().region()];
   }
   return ceiling_;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tariff/economy/random.h"
+#include "tariff/mesh/cap_clock.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/merkle_tree.h"
 #include "tariff/policy/shared_deadline.h"
@@ -33,11 +34,9 @@ class RouterRole : public MeshRole {
   // Whether none of the coordinators that it reaches hears a majority. Reports then go to another region too.
   bool IsApart(Time now) const;
   // The lowest `Beat.ceiling` of its coordinators, or 0. While it hears none, it works that out from their
-  // last time.
+  // last time and count of lanes.
   float Ceiling(Time now);
-  // The last `Beat.fleet_ms` of its coordinators, plus the time since. A router that has started without them
-  // takes a neighbour's. 0 if it has heard none, or no cap waits.
-  int64_t FleetMs(Time now);
+  CapClock& cap_clock() { return cap_clock_; }
   void Report(Time now, wire::Message& report);
   // The first half of that: it says which history the report's version is of.
   void Identify(wire::Message& report);
@@ -89,14 +88,7 @@ class RouterRole : public MeshRole {
   std::optional<MerkleTree> nonces_;
   uint64_t own_reads_ = 0;
   Time retry_at_ = kNever;
-  // When the fleet's time was 0, by this node's steady clock.
-  std::optional<Time> fleet_epoch_;
-  // The last that coordinators stated, and the fleet's time and the last change then.
-  struct {
-    float ceiling = 0;
-    int64_t fleet_ms = 0;
-    uint64_t change = 0;
-  } stated_;
+  CapClock cap_clock_{*this};
   float ceiling_ = 0;
   Time ceiling_at_ = kLongAgo;
 };

@@ -17,6 +17,8 @@ using Policy = wire::Policy;
 constexpr int64_t kLeadSeconds = 3;
 // Half of that lead, so that the planner has had time to store the start, and hosts have time to obey.
 constexpr int64_t kGraceMs = 1500;
+// A beat states no ceiling as 0.
+constexpr double kLeastCeiling = 1e-6;
 
 }  // namespace
 
@@ -53,7 +55,7 @@ LaneTotals CountedLanes(const wire::State& state) {
 }
 
 std::map<std::string, float> CeilingsForOverdueCaps(wire::FleetTime time, const Policy& policy,
-                                                    const LaneTotals& lanes) {
+                                                    const LaneTotals& lanes, const LaneTotals& taken) {
   std::map<std::string, float> ceilings;
   time.set_reached_ms(time.reached_ms() - kGraceMs);
   if (std::ranges::none_of(policy.power_caps(), [&](const auto& cap) { return Begins(time, cap); }))
@@ -62,13 +64,15 @@ std::map<std::string, float> CeilingsForOverdueCaps(wire::FleetTime time, const 
   AdvancePowerCaps(time, later);
   const std::vector<std::optional<double>> in_force = CapLanes(policy);
   const std::vector<std::optional<double>> due = CapLanes(later);
-  const auto share = [&](int scope, double all) {
+  const auto share = [&](int scope, double all, double others) {
     const double cap = due[scope].value_or(HUGE_VAL);
-    return cap < std::min(in_force[scope].value_or(HUGE_VAL), all) ? cap / all : 1;
+    if (all <= 0 || cap >= std::min(in_force[scope].value_or(HUGE_VAL), all + others)) return 1.0;
+    return std::max((cap - others) / all, kLeastCeiling);
   };
   for (int region = 0; region < policy.regions_size(); ++region) {
     const double ceiling =
-        std::min(share(region, lanes.regions[region]), share(policy.regions_size(), lanes.fleet));
+        std::min(share(region, lanes.regions[region], taken.regions.empty() ? 0 : taken.regions[region]),
+                 share(policy.regions_size(), lanes.fleet, taken.fleet));
     if (ceiling < policy.host_budget()) ceilings[policy.regions(region).name()] = static_cast<float>(ceiling);
   }
   return ceilings;

@@ -23,8 +23,8 @@ LaneTotals CountedLanes(const wire::State& state);
 // A cap begins with a new version, which needs a planner, a store that takes writes, and a way to each
 // region. If `policy` still has one waiting just before its start, beats hold the fleet to it instead: every
 // host that it covers may spend the same share of its `lanes`. Returns that share for each region that needs
-// one.
+// one. Hosts outside `lanes` spend `taken` of each cap.
 std::map<std::string, float> CeilingsForOverdueCaps(wire::FleetTime time, const wire::Policy& policy,
-                                                    const LaneTotals& lanes);
+                                                    const LaneTotals& lanes, const LaneTotals& taken = {});
 
 }  // namespace tariff

@@ -79,12 +79,11 @@ void Note(const BlindRestore& restore, wire::Lineage& lineage) {
   lineage.set_blind_restore_unix_ms(restore.unix_ms);
 }
 
-bool GivesUpBlindly(const wire::State& stored, const wire::LineageTip& held) {
+// Only a restore of release 0.4.0 does, whose id is its number.
+bool GivesUpByNumber(const wire::State& stored, const wire::LineageTip& held) {
   const BlindRestore blind = LastBlindRestore(stored);
-  if (blind.version == 0 || held.unix_ms() > blind.unix_ms) return false;
-  // Of release 0.4.0's nodes and restores, only the numbers are known.
-  if (!held.has_unix_ms() || HasRestore(stored, blind.version)) return held.version() < blind.version;
-  return held.restore() == 0 || (held.restore() != LastRestore(stored) && HasRestore(stored, held.restore()));
+  return HasRestore(stored, blind.version) && held.version() < blind.version &&
+         held.unix_ms() <= blind.unix_ms;
 }
 
 int64_t ChangedAtMs(const wire::State& state) {
@@ -167,7 +166,7 @@ bool AccountsFor(const Snapshot& next, const Snapshot& held) {
 }
 
 bool Replaces(const wire::State& stored, const wire::LineageTip& held) {
-  return AccountsFor(stored, held) || GivesUpBlindly(stored, held) ||
+  return AccountsFor(stored, held) || GivesUpByNumber(stored, held) ||
          std::ranges::count(stored.lineage().given_up_claims(), Digest(held)) > 0;
 }
 
@@ -230,8 +229,8 @@ void GiveUpClaim(const wire::LineageTip& claim, wire::State& restore) {
   Remember(Digest(claim), *restore.mutable_lineage()->mutable_given_up_claims());
 }
 
-void GiveUpUntil(int64_t unix_ms, wire::State& restore) {
-  Note({restore.version(), unix_ms}, *restore.mutable_lineage());
+void MarkAsBlind(wire::State& restore) {
+  restore.mutable_lineage()->set_blind_restore_version(restore.version());
 }
 
 void EnterRestore(uint64_t id, int64_t unix_ms, wire::State& restore) {
@@ -242,12 +241,16 @@ void EnterRestore(uint64_t id, int64_t unix_ms, wire::State& restore) {
   restore.clear_lost_versions();
 }
 
-void ListEarlierRestore(uint64_t id, wire::State& state) {
-  Numbers& restores = *state.mutable_lineage()->mutable_restores();
-  const uint64_t last = restores.empty() ? 0 : *restores.rbegin();
-  if (last != 0) restores.RemoveLast();
-  Remember(id, restores);
-  Remember(last, restores);
+bool LacksBlindRestore(const wire::LineageTip& held, const wire::State& state, uint64_t id) {
+  const uint64_t version = state.lineage().blind_restore_version();
+  if (id == 0 || LastRestore(state) != id || VersionOfRestore(state, id) != Version{version}) return false;
+  // A node of release 0.4.0 states no restore.
+  return held.has_unix_ms() ? held.restore() != id : held.version() < version;
+}
+
+void GiveUpLater(const wire::LineageTip& held, wire::State& state) {
+  GiveUpClaim(held, state);
+  if (!AwaitsRestore(state, kRoutersAsHolder)) state.clear_other_history();
 }
 
 void CarryLineage(const wire::State& base, wire::State& next) {

@@ -9,9 +9,10 @@
 // one before. A version names the last change that it has of each run, and so all earlier ones too.
 //
 // A restore names the histories that it gives up. Any other is a fork, and an operator must choose. The
-// exception is a *blind* restore: that of a backup, when too few coordinators have outlived it to know the
-// last change. It also gives up unnamed histories, unless a clock says that they changed after it, as on an
-// older disk. That part counts only in a version that comes from the store.
+// restore of a backup is *blind* if too few coordinators have outlived it to know the last change. Its
+// witnesses may name more histories later (control/restore_witness.h). Release 0.4.0 names none, so its
+// restores give up all lower numbers, unless a clock objects. Those two count only in a version that comes
+// from the store.
 namespace tariff {
 
 inline constexpr int kRememberedRuns = 64;
@@ -21,7 +22,7 @@ inline constexpr int kRememberedRuns = 64;
 bool AccountsFor(const wire::State& next, const wire::LineageTip& held);
 bool AccountsFor(const Snapshot& next, const Snapshot& held);
 // Whether the store's version may take the place of `held`: it accounts for that, or a restore has
-// given it up as a claim, or blindly.
+// given it up as a claim, or by its number.
 bool Replaces(const wire::State& stored, const wire::LineageTip& held);
 
 // What another node needs to know of `state` for these checks.
@@ -47,14 +48,15 @@ void GiveUp(const wire::State& other, wire::State& restore);
 void GiveUp(const wire::LineageTip& other, wire::State& restore);
 // One that a node only claims to hold. Its key may be stolen, so this enters no run.
 void GiveUpClaim(const wire::LineageTip& claim, wire::State& restore);
-// Makes it blind.
-void GiveUpUntil(int64_t unix_ms, wire::State& restore);
+void MarkAsBlind(wire::State& restore);
 void EnterRestore(uint64_t id, int64_t unix_ms, wire::State& restore);
 // For a version with a new entry in the history. Release 0.4.0 leaves its last restore and the time of its
 // last change in the entry of `base`, and they move into the lineage.
 void CarryLineage(const wire::State& base, wire::State& next);
-// Has the last restore give up one that it knew nothing of.
-void ListEarlierRestore(uint64_t id, wire::State& state);
+// Whether the last restore of `state` is blind and has that id, and `held` has none or another.
+bool LacksBlindRestore(const wire::LineageTip& held, const wire::State& state, uint64_t id);
+// Has the last restore give up one more history.
+void GiveUpLater(const wire::LineageTip& held, wire::State& state);
 bool HasRestore(const wire::State& state, uint64_t id);
 // The version that first held that restore, or that of `state` if the lineage has forgotten which.
 Version VersionOfRestore(const wire::State& state, uint64_t id);

@@ -69,6 +69,7 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
   process.restart_ = options.restart;
   process.config_.seed = process.node_->seed();
   process.config_.memory = OpenSessionFile(SessionFolder(), process.config_);
+  process.config_.last_version = OpenVersionFile(SessionFolder(), process.config_);
   if (!options.ledger.empty()) {
     auto ledger = LedgerWriter::Open(options.ledger, uint64_t{options.ledger_mb} << 20);
     if (!ledger.ok()) return ledger.status();

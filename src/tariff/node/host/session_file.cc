@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "absl/strings/escaping.h"
+#include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "tariff/budget/terms.h"
@@ -31,17 +32,23 @@ namespace fs = std::filesystem;
 // A kill cannot interrupt the write of one page. It holds two bytes of length, and then the session.
 constexpr size_t kPage = 4096;
 
+std::string BootId() { return ReadFile("/proc/sys/kernel/random/boot_id").value_or(""); }
+
+std::string LastingName(const HostConfig& host) {
+  return !host.any_number ? absl::StrCat(host.number) : host.family.empty() ? host.name : host.family;
+}
+
+std::string Prefix(const std::string& kind, const std::string& digest) {
+  return absl::StrCat(kind, "-", absl::BytesToHexString(digest.substr(0, 12)), "-");
+}
+
 // Addresses mean one fleet only within a network namespace, and times one clock only within a boot.
 std::string PrefixOf(const HostConfig& host) {
   std::error_code ignored;
-  const std::string name = !host.any_number      ? absl::StrCat(host.number)
-                           : host.family.empty() ? host.name
-                                                 : host.family;
-  const std::string digest =
-      Digest({ReadFile("/proc/sys/kernel/random/boot_id").value_or(""),
-              fs::read_symlink("/proc/self/ns/net", ignored).string(), host.region, host.hardware,
-              host.product, name, absl::StrJoin(host.matchers, ","), absl::StrJoin(host.coordinators, ",")});
-  return absl::StrCat("session-", absl::BytesToHexString(digest.substr(0, 12)), "-");
+  return Prefix("session",
+                Digest({BootId(), fs::read_symlink("/proc/self/ns/net", ignored).string(), host.region,
+                        host.hardware, host.product, LastingName(host), absl::StrJoin(host.matchers, ","),
+                        absl::StrJoin(host.coordinators, ",")}));
 }
 
 bool IsPrivate(const fs::path& folder) {
@@ -124,6 +131,42 @@ class SessionFile final : public budget::SessionMemory {
   bool warned_ = false;
 };
 
+class VersionFile final : public VersionMemory {
+ public:
+  VersionFile(fs::path folder, const HostConfig& host)
+      : folder_(std::move(folder)),
+        prefix_(Prefix("version", Digest({BootId(), host.region, host.hardware, LastingName(host)}))),
+        warns_(!host.matchers.empty()) {}
+
+  std::optional<Version> Load(uint64_t fleet) const override {
+    uint64_t number = 0;
+    if (!IsPrivate(folder_) || !absl::SimpleAtoi(ReadFile(PathOf(fleet), kPage).value_or(""), &number))
+      return std::nullopt;
+    return Version{number};
+  }
+
+  void Store(uint64_t fleet, Version version) override {
+    mkdir(folder_.c_str(), S_IRWXU);
+    if (IsPrivate(folder_)) {
+      if (ReplaceFile(PathOf(fleet), absl::StrCat(Number(version))).ok()) return;
+      // An earlier version must not pass for the last.
+      unlink(PathOf(fleet).c_str());
+    }
+    if (std::exchange(warns_, false)) {
+      spdlog::warn(
+          "this host will need a coordinator after a restart, since it cannot keep its version in {}",
+          folder_.string());
+    }
+  }
+
+ private:
+  fs::path PathOf(uint64_t fleet) const { return folder_ / absl::StrCat(prefix_, absl::Hex(fleet)); }
+
+  fs::path folder_;
+  std::string prefix_;
+  bool warns_;
+};
+
 }  // namespace
 
 fs::path SessionFolder() {
@@ -134,6 +177,10 @@ fs::path SessionFolder() {
 
 std::shared_ptr<budget::SessionMemory> OpenSessionFile(fs::path folder, const HostConfig& host) {
   return std::make_shared<SessionFile>(std::move(folder), PrefixOf(host));
+}
+
+std::shared_ptr<VersionMemory> OpenVersionFile(fs::path folder, const HostConfig& host) {
+  return std::make_shared<VersionFile>(std::move(folder), host);
 }
 
 }  // namespace tariff

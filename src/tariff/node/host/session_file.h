@@ -15,5 +15,7 @@ std::filesystem::path SessionFolder();
 // over the file of an ended process with the same settings, if there is one. Nothing is made before there is
 // a session to keep.
 std::shared_ptr<budget::SessionMemory> OpenSessionFile(std::filesystem::path folder, const HostConfig& host);
+// Keeps its version in another, which all of that host's processes share.
+std::shared_ptr<VersionMemory> OpenVersionFile(std::filesystem::path folder, const HostConfig& host);
 
 }  // namespace tariff

@@ -13,6 +13,7 @@ A fleet that [never answered then](bugs/control-plane-waits.md) refused 63% of i
 An independent, model-run check found this. One of two coordinators is down while the other acknowledges a cap. Every node restarts, the store has an old disk, and the second coordinator is late.
 The first sees a sound store, a folder that agrees with it, and a silent colleague. It sees the same after any plain restart while its colleague is down, and the fleet must then serve.
 The other way out is to acknowledge only with a majority, but a fleet of two regions could then set no cap while one was lost. So hosts serve without the cap until the second returns and refills the store.
+To wait for a majority only at a cold start would not be rare enough: one of two regions could then not serve after a power cut for as long as the other was lost, although its store was sound.
 With an odd number any two halves meet, and this cannot happen. Test: `KnownBugOfFolders.*`.
 
 ## A node that outlasts the lineage is taken for a fork
@@ -28,7 +29,7 @@ To start would replace that policy, so it waits, and commands name the address. 
 
 ## Elsewhere
 
-- [A blind restore, with all clocks set back](marks-and-lineage.md#what-a-restore-gives-up).
+- [A restore by 0.4.0, with all clocks set back](bugs/a-blind-restore-went-by-clocks.md).
 - [A reboot beside a lost member that takes half of the coordinators](bugs/a-reboot-beside-a-lost-member-stopped-the-store.md).
 - [A revoked signature, with neither the store nor folders](bugs/a-restarted-coordinator-did-not-sign-again.md#what-is-left).
 - [Stolen and shared keys](stolen-keys.md).

@@ -24,12 +24,10 @@ etcd compares only whole values, revisions and counts of writes. None of these o
 | Every version with a lower number. | The former way. A fast clock gave up changes that had yet to be made. |
 | Only the histories that it names. | Exact, and taken wherever the coordinators know the last change: for `tariff policy restore`, and for a backup if a majority of them has stayed up. |
 | Also, while it is in the store, any that has only earlier restores. | Our first choice. It [gave up later changes](bugs/a-returning-restore-gave-up-a-later-change.md). |
-| The same, but only for a *blind* restore, and unless a clock objects. | Taken for the rest. |
-| A coordinator that saw the restore names each history as it returns. | Needs no clock. But a returning region would be refused until a write had named it, and for good if that coordinator had restarted. 0.4.0's restores need the rule above anyway. Not built. |
+| The same, but only for a *blind* restore, and unless a clock objects. | Our second. It [lost a change if clocks were set back](bugs/a-blind-restore-went-by-clocks.md), and now serves only for restores by 0.4.0. |
+| Coordinators that saw the restore name each history as it returns, while they are a majority. | Taken for the rest. It needs no clock. |
 
-Nothing in a history says whether it came before a blind restore, or after it on an older disk. Every disk and message can be the same in both, but for the times of day. To ask the operator each time would stop all hosts
-from starting whenever a region returns after a disaster. So clocks get a veto, and never a vote: if one is wrong in one direction, the operator must choose. For a loss, the coordinators' clocks must be set back between
-the restore and the change, the store member's must have been ahead too, and the store must get old disks twice while no coordinator has a folder.
+Nothing in a history says whether it came before a blind restore, or after it on an older disk. Every disk and message can be the same in both, but for the times of day. So only processes that have run all along can tell, and without them the operator must choose.
 
 **We guessed wrong** twice. A restore must also name what nodes merely claim, or hosts that held a lost change refuse every later version. A claim may come from a stolen key, so it is kept as a digest, and enters no run.
 And we thought that to put back a restore's disks was as good as to order it again. An operator who does that has seen nothing.

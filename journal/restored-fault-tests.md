@@ -130,7 +130,7 @@ An open row is a test that fails on today's system, and is marked as expected to
 None of these overspends. All but the first cost answers or depth.
 
 - **A host that changes its contacts twice.** It restarts with other `--matchers`, takes a change, and restarts with the first ones within 5 s, while those are cut off. They still hold its vow, and it serves the older version.
-  0.3.0 knew of the move from the policy. Without that or a disk, the first matchers see just what they would if the host had been down meanwhile.
+  0.3.0 knew of the move from the policy. Without that or a disk, the first matchers see just what they would if the host had been down meanwhile. It has [since been fixed](bugs/a-host-that-changed-its-matchers-went-back.md), and both tests have their old names again.
 - **A raise that a silent matcher may have heard.** A raise binds on the version alone, and a version can cross a link on which no report returns. So a budget that is lifted and put back counts silent hosts in full.
   0.3.0 raised nobody without a planner. To mend this, a matcher would have to refuse a raise that was made while it was silent. That was not built.
 - **A silent matcher's lease and floor.** A restore brings a new planner, which counts that lease for another 6 s. The floor then stays set aside, though the matcher may have no use for it.

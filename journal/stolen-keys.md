@@ -26,7 +26,7 @@ In the second, the host had version 6, and a thief who answers at its matchers' 
 so it can work out every byte. The host hears the same in both, and so either serves version 5 in both or in neither.
 
 So [restarts without a read](double-faults.md) and safety from such a thief exclude each other. We keep the restarts, and narrow the thief to that very case: it must answer at
-every address in `--matchers`, and the host must hear of no coordinator that can read. That has two prices.
+every address in `--matchers`, and the host must hear of no coordinator that can read. A host has since been given [a memory](bugs/a-host-that-changed-its-matchers-went-back.md), without which it waits. The narrowing has two prices.
 
 - A host with both flags waits for 0.5 s before it goes by its matchers' word.
 - If it hears such a coordinator while no matcher can get a read, it does not serve. That is also how the thief would look.

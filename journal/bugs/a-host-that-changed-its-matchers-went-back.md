@@ -1,0 +1,18 @@
+# A host that changed its matchers twice went back a version
+
+- **Found by** two fault tests of 0.3.0, when they were [restored](../restored-fault-tests.md).
+- **How it showed.** In the simulator, a host restarted with other `--matchers` and took a change. Within 5 s it restarted with the first ones, which were cut off, and served their older version.
+- **Cause.** A vow binds only a successor with the same contacts. The first matchers still held one, and saw just what they would if the host had been down.
+- **Fix.** Every host leaves its version in the machine's memory, under its fleet and name alone. A successor goes by vows only if it finds that version, and has reached it.
+  This also stops a thief with a router's key from setting such a host back.
+- **Cost.** While no coordinator can confirm a version, a host that restarts with an empty `/dev/shm`, as in a new pod, waits. It used to serve if there was no cap. Each version costs a host one small write to memory.
+- **Tests.** `Handover.NorDoesOneThatIsAddedAgain*`, `Handover.MatchersThatForgetAMove*`, `Handover.NorOneThatStartsInANewPodEachTime`, `AStolenRouterKey.AtAllOfAHostsContacts*`.
+- **Still open.** The life in between runs on another machine, and the host is back on its first within the same 5 s: `KnownBugOfHandovers.*`.
+
+These lost on paper:
+
+| option | why |
+| --- | --- |
+| A host that finds no vow of its own waits 5 s. | It closes the rest too, but every new or moved host would start 5 s later, with or without `--matchers`. |
+| A host that finds no remembered version goes by vows, as before. | New flags mean a new pod, so it would mend nothing under Kubernetes. |
+| Coordinators remember each host's contacts. | They may restart, and do in one of the tests. |

@@ -29,7 +29,7 @@ that lost the coordinators over 7 s before or after it did. So the pairs that ca
 | Count all silent hosts once any matcher has been dropped. | After one crashed pod, every crashed host would cost depth at each cut. It also misses a pair that have both been replaced. |
 | Hosts refuse a matcher that the stored census has dropped. | A host that is cut off before the drop never hears of it. |
 
-**New hosts served before any report named them.** A matcher now names a host to the coordinators ahead of that host's first read. In a region that has no census yet, it does so only from two seconds after its own start. Doing so there too shifted the timing of every simulation, and nine seeded tests failed. We did not trace those, and chose the two seconds so that they pass. We rejected stopping a host whose matcher loses
+**New hosts served before any report named them.** A matcher now names a host to the coordinators ahead of that host's first read. Under a cap, or in a region that has no census yet, it does so only from two seconds after its own start. Doing so there too shifted the timing of every simulation, and nine seeded tests failed. We did not trace those, and chose the two seconds so that they pass. We rejected stopping a host whose matcher loses
 the coordinators within a second of its start: a new fleet would then serve nothing if its coordinators failed at once.
 
 **A backup lacks later hosts.** After a restore, a matcher that the census names and nobody hears now counts for the whole cap. So a backup need only know the matcher, as one of 0.3.0 needed to know the cell.
@@ -43,4 +43,4 @@ Both have tests in `KnownBugOfTheCensus`. These were found by reading, and have 
 
 - A host that restarts behind the partition does not know when its side lost the coordinators, so the fence lets it pass. Three attempts in the simulator, with the replaced matcher as its only contact, showed no overspend.
 - A host also passes in the second before its matcher notices the partition.
-- Hosts beyond those expected, if they are cut off in a new region's first two seconds.
+- Hosts beyond those expected, if they are cut off in a new region's first two seconds. Likewise new hosts under a cap, in their matcher's first two seconds.

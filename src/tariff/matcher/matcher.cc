@@ -456,9 +456,11 @@ void Matcher::AnnounceAndReport(Time now) {
 
 // It goes ahead of the host's read, so that the host is counted even if it is cut off as soon as it serves.
 void Matcher::ReportArrival(Time now, const Peer& host) {
-  // Until its first census, a new region counts for the hosts that it expects.
+  // A starting matcher's own reports will do in a new region, which counts for the hosts that it expects, and
+  // under a cap, where new hosts wait for a planner.
   const wire::Census* row = FindCensus(snapshot()->state(), self().region());
-  if ((row == nullptr || row->version() == 0) && now <= started_at_ + 4 * kReportPeriod) return;
+  const bool can_wait = row == nullptr || row->version() == 0 || capped_since_ != Version{};
+  if (can_wait && now <= started_at_ + 4 * kReportPeriod) return;
   wire::Message message;
   wire::CellReport& report = *message.mutable_cell_report();
   report.set_arrivals(true);

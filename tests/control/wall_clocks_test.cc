@@ -325,6 +325,34 @@ TEST_F(KnownBugOfOverdueCaps, OneThatHasBegunOutlastsItsEndWhileTheStoreIsDown) 
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(lanes, 3.6), "lanes");
 }
 
+// One host holds `ads`, whose baselines need more than an equal share of the cap.
+class KnownBugOfOverdueCapsForProducts : public OverdueCap {
+ protected:
+  KnownBugOfOverdueCapsForProducts()
+      : OverdueCap(R"(
+      products.feed = { salt = 1 }
+      products.ads = { salt = 2 }
+      surfaces.home = { product = "feed", share = 0.5, value_median = 1, value_sigma = 0.9 }
+      surfaces.ads = { product = "ads", share = 0.5, value_median = 1, value_sigma = 0.9 }
+      classes.gen2 = { lanes = 1, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["feed"] }
+      classes.rare = { lanes = 1, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["ads"] }
+      regions.zone = { hosts = { rare = 1 }, rate = 100, rtt_ms = { east = 2, west = 2 } })") {}
+};
+
+TEST_F(KnownBugOfOverdueCapsForProducts, OneIsRefusedBesideAnothersDepthWhileTheStoreIsDown) {
+  share_ = 0.3;
+  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 5, 0).has_changed());
+  for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
+  const auto refused_in = [&](Duration span) {
+    const double before = Metric(Kind::kGateway, "tariff_gateway_refusals_total");
+    RunFor(span);
+    return Metric(Kind::kGateway, "tariff_gateway_refusals_total") - before;
+  };
+  ASSERT_EQ(refused_in(2s), 0);
+  const double refused = refused_in(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(refused, 20), "refused");
+}
+
 class OneWrongClock : public WallClocks, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(, OneWrongClock, testing::Range(0, 6));
 

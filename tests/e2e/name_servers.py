@@ -11,6 +11,9 @@ from pathlib import Path
 import pytest
 
 from by_hand import ByHand
+from known_bug import BrokenPromise, promise
+
+EXIT_BROKEN_PROMISE = 42
 
 
 def isolated(scene):
@@ -22,6 +25,7 @@ def isolated(scene):
             pytest.skip("this system allows no user namespace")
         play = [sys.executable, __file__, scene.__module__, scene.__name__, tmp_path]
         result = subprocess.run([*enter, *play], timeout=300)
+        promise(result.returncode != EXIT_BROKEN_PROMISE, "what the scene printed")
         assert result.returncode == 0
 
     test.scene = scene
@@ -58,4 +62,8 @@ class NameServers:
 
 if __name__ == "__main__":
     with closing(ByHand(Path(sys.argv[3]))) as own:
-        getattr(importlib.import_module(sys.argv[1]), sys.argv[2]).scene(own, NameServers(own.folder))
+        try:
+            getattr(importlib.import_module(sys.argv[1]), sys.argv[2]).scene(own, NameServers(own.folder))
+        except BrokenPromise as broken:
+            print(broken)
+            sys.exit(EXIT_BROKEN_PROMISE)

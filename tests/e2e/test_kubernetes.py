@@ -10,6 +10,7 @@ from contextlib import closing
 import pytest
 
 from harness import ROOT, wait_for
+from known_bug import known_bug, promise
 from kubelet import TOOLS, Cluster
 from name_servers import isolated
 from test_pods import POLICY
@@ -17,6 +18,7 @@ from test_pods import POLICY
 pytestmark = pytest.mark.install
 MANUAL = (ROOT / "docs/kubernetes.md").read_text()
 STEPS = re.findall(r"```sh\n(.*?)```", MANUAL, re.DOTALL)
+AUTOSCALED = {"autoscaling": {"minReplicas": 4, "maxReplicas": 12, "laneCostPerHour": 1}}
 
 
 def empty_cluster(own):
@@ -24,6 +26,28 @@ def empty_cluster(own):
     (own.folder / "policy.toml").write_text(POLICY.replace("local", "east"))
     own.certs.rename(own.folder / "unused")
     return closing(Cluster(own.folder))
+
+
+def write_earlier_chart(own):
+    """As in 0.4.0, coordinators claim nothing, and the store's claim names no members."""
+    earlier = shutil.copytree(ROOT / "deploy/helm/tariff", own.folder / "earlier") / "templates"
+    for file, old, new in (
+        ("coordinator.yaml", 'include "tariff.howToClaim" .', "true"),
+        ("store.yaml", '"claimNotes"', '"unused"'),
+    ):
+        (earlier / file).write_text((earlier / file).read_text().replace(old, new))
+
+
+def write_values_without_pods(own, hosts):
+    """For tests in which only the objects matter. No pod is admitted."""
+    absent = {"pod": {"serviceAccountName": "absent"}}
+    values = {"region": "east", "image": "tariff", "store": {"replicas": 0, "otherMembers": ["a:7400"]}}
+    values |= {role: absent for role in ("coordinator", "matcher", "gateway")}
+    (own.folder / "east.yaml").write_text(json.dumps(values | {"hosts": {"a": absent | hosts}}))
+
+
+def count_hosts(cluster, release):
+    return json.loads(cluster.sh(f"kubectl get deployment {release}-host-a -o json"))["spec"]["replicas"]
 
 
 @isolated
@@ -86,13 +110,7 @@ def test_the_stores_members_change_only_by_the_manuals_steps(own, _servers):
 def test_coordinators_that_were_installed_without_volumes_get_them_by_the_charts_advice(own, _servers):
     secrets, install, upgrade, request = STEPS
     few = " --set store.replicas=1,coordinator.replicas=2,matcher.replicas=1,gateway.replicas=1"
-    # As in 0.4.0, coordinators claim nothing, and the store's claim names no members.
-    earlier = shutil.copytree(ROOT / "deploy/helm/tariff", own.folder / "earlier") / "templates"
-    for file, old, new in (
-        ("coordinator.yaml", 'include "tariff.howToClaim" .', "true"),
-        ("store.yaml", '"claimNotes"', '"unused"'),
-    ):
-        (earlier / file).write_text((earlier / file).read_text().replace(old, new))
+    write_earlier_chart(own)
     claims = "kubectl -n ranking get pods -o jsonpath={..claimName}"
     with empty_cluster(own) as cluster:
         cluster.sh(secrets + install.strip().replace("deploy/helm/tariff", "./earlier") + few)
@@ -108,24 +126,46 @@ def test_coordinators_that_were_installed_without_volumes_get_them_by_the_charts
 @isolated
 def test_no_upgrade_takes_hosts_from_an_autoscaled_class(own, _servers):
     with empty_cluster(own) as cluster:
-        # Only the counts matter, so no pod is admitted.
-        values = {"region": "east", "image": "tariff", "store": {"replicas": 0, "otherMembers": ["a:7400"]}}
-        absent = {"pod": {"serviceAccountName": "absent"}}
-        values |= {role: absent for role in ("coordinator", "matcher", "gateway")}
-        autoscaled = {"autoscaling": {"minReplicas": 4, "maxReplicas": 12, "laneCostPerHour": 1}}
         # Helm 3 patches on the client's side, and Helm 4 applies on the server's.
         for release, server_side in (("patched", "false"), ("applied", "true")):
             def hosts_after(hosts):
-                (own.folder / "east.yaml").write_text(json.dumps(values | {"hosts": {"a": absent | hosts}}))
+                write_values_without_pods(own, hosts)
                 cluster.sh(f"helm upgrade --install {release} deploy/helm/tariff -f east.yaml "
                            f"--server-side={server_side}")
-                deployment = json.loads(cluster.sh(f"kubectl get deployment {release}-host-a -o json"))
-                return deployment["spec"]["replicas"]
+                return count_hosts(cluster, release)
 
-            assert [hosts_after(it) for it in ({"replicas": 6}, autoscaled, autoscaled)] == [6, 6, 6]
+            assert [hosts_after(it) for it in ({"replicas": 6}, AUTOSCALED, AUTOSCALED)] == [6, 6, 6]
             # As the autoscaler does it.
             cluster.sh(f"kubectl scale deployment {release}-host-a --replicas 9")
-            assert [hosts_after(autoscaled) for _ in range(2)] == [9, 9]
+            assert [hosts_after(AUTOSCALED) for _ in range(2)] == [9, 9]
+
+
+@known_bug("a rollback applies the count that the chart read for that revision")
+@isolated
+def test_no_rollback_takes_hosts_from_an_autoscaled_class(own, _servers):
+    with empty_cluster(own) as cluster:
+        for hosts in ({"replicas": 6}, AUTOSCALED):
+            write_values_without_pods(own, hosts)
+            cluster.sh("helm upgrade --install east deploy/helm/tariff -f east.yaml --server-side=false")
+        cluster.sh("""kubectl scale deployment east-host-a --replicas 9
+            helm upgrade east deploy/helm/tariff -f east.yaml --server-side=false""")
+        assert count_hosts(cluster, "east") == 9
+        cluster.sh("helm rollback east 2")
+        promise(count_hosts(cluster, "east") == 9, "the autoscaler's count")
+
+
+@known_bug("Kubernetes takes no volume from a StatefulSet that exists")
+@isolated
+def test_a_rollback_to_coordinators_without_volumes_succeeds(own, _servers):
+    write_earlier_chart(own)
+    write_values_without_pods(own, {"replicas": 1})
+    with empty_cluster(own) as cluster:
+        cluster.sh("""helm install east ./earlier -f east.yaml
+            kubectl delete statefulset east-coordinator
+            helm upgrade east deploy/helm/tariff -f east.yaml""")
+        said = cluster.sh("helm rollback east 1 2>&1 || true")
+        promise("Forbidden" not in said, said)
+        assert "success" in said
 
 
 def test_large_numbers_reach_the_command_line_whole(tmp_path):

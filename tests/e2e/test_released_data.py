@@ -6,6 +6,7 @@ import lzma
 import os
 import tarfile
 import tempfile
+import time
 import tomllib
 from contextlib import closing
 from pathlib import Path
@@ -14,6 +15,7 @@ import pytest
 
 from by_hand import ByHand
 from harness import ROOT, wait_for
+from known_bug import known_bug, promise
 
 RECORDED_IP = "127.177.159.129"
 
@@ -80,7 +82,7 @@ def assert_whole(fleet, release):
         assert_holds(kept[-len(stored):], stored)
 
 
-def assert_serves(fleet, release):
+def raise_the_budget_and_start_nodes(fleet, release):
     """The store was left in the middle of a cut, which must not hold up what follows."""
     policy = fleet.folder / "shown.toml"
     policy.write_text(fleet.tariff("policy", "show").replace("sample_share = 0.01", "sample_share = 0.02"))
@@ -97,7 +99,15 @@ def assert_serves(fleet, release):
         place = ["--region", "local", "--class", "standard", "--number", number]
         fleet.start(f"host{number}", "host", *place, "--matchers", ",".join(matchers), "--ranker", "fennel")
     fleet.start_gateway(fleet.coordinator)
-    wait_for(lambda: fleet.run("rank", "--features", "200,90,1").returncode == 0, "an answer")
+
+
+def answers(fleet):
+    return fleet.run("rank", "--features", "200,90,1").returncode == 0
+
+
+def assert_serves(fleet, release):
+    raise_the_budget_and_start_nodes(fleet, release)
+    wait_for(lambda: answers(fleet), "an answer")
 
 
 def test_a_members_folder_opens_with_its_history(fleet, release):
@@ -112,16 +122,35 @@ def test_a_members_folder_opens_with_its_history(fleet, release):
     assert_serves(fleet, release)
 
 
-def test_a_backup_restores_with_its_history(fleet, release):
+def restore(fleet, release):
     fleet.start_store()
     fleet.await_log("store", "every disk is empty")
     fleet.tariff("store", "restore", release.folder / "backup.db")
     fleet.start_coordinator()
+
+
+def test_a_backup_restores_with_its_history(fleet, release):
+    restore(fleet, release)
     assert_whole(fleet, release)
     if release.roomy_budget < 1:
         # The absent region may have been given more since the backup.
         fleet.tariff("retire", "far/unknown")
     assert_serves(fleet, release)
+
+
+@known_bug("the absent region is taken to hold all of the backup's tight cap, and so all of a raise")
+def test_a_raise_after_restoring_a_tight_cap_needs_no_retire(fleet):
+    release = Release("0.1.0")
+    restore(fleet, release)
+    assert_whole(fleet, release)
+    raise_the_budget_and_start_nodes(fleet, release)
+    # Twice as long as a lease.
+    until = time.monotonic() + 12
+    while not (served := answers(fleet)) and time.monotonic() < until:
+        time.sleep(0.5)
+    fleet.tariff("retire", "far/unknown")
+    wait_for(lambda: answers(fleet), "an answer")
+    promise(served, "an answer while the absent region is not retired")
 
 
 def test_a_policy_file_means_what_it_meant(fleet, release):

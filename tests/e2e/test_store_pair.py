@@ -7,6 +7,7 @@ import pytest
 
 from by_hand import ByHand
 from harness import ROOT, wait_for
+from known_bug import known_bug, promise
 
 
 @pytest.fixture
@@ -40,7 +41,7 @@ def test_a_reboot_beside_a_lost_member_needs_no_operator(away):
     assert len(fleet.history()) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nobody is sure to know the last change")
+@known_bug("nobody is sure to know the last change")
 def test_a_reboot_beside_a_lost_member_that_takes_the_coordinators_too(away):
     fleet, come_back = away
     fleet.stop("coordinator")
@@ -48,5 +49,4 @@ def test_a_reboot_beside_a_lost_member_that_takes_the_coordinators_too(away):
     place = ["--name", "again", "--region", "local", "--listen", fleet.coordinator]
     fleet.start("coordinator", "coordinator", *place, "--store", fleet.store)
     fleet.await_log("store1", "which may hold a change")
-    if fleet.run("budget", 0.6, "--timeout", 5).returncode != 0:
-        raise TimeoutError
+    promise(fleet.run("budget", 0.6, "--timeout", 5).returncode == 0, "a change is stored")

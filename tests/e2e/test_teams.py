@@ -48,7 +48,8 @@ def test_a_team_applies_pins_and_rolls_back_only_its_product(fleet):
     fleet.tariff("pin", *ADS, *ANN, "--wait")
     assert rank(fleet, *ADS)["depth"] == "quick"
     for other in (["pin"], ["pin", "--product", "*"], ["budget", "0.5"], ["product", "remove", "ads"],
-                  ["policy", "rollback"], ["policy", "apply", manuals_file(fleet, "more")]):
+                  ["policy", "rollback"], ["policy", "apply", manuals_file(fleet, "more")],
+                  ["budget", "0.5", "--dry-run"]):
         denied = fleet.tariff(*other, *ANN, check=False)
         assert denied.returncode == 7 and "ads/ann" in denied.stderr
 

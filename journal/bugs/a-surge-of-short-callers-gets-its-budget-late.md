@@ -11,5 +11,5 @@ steps.
 **Fix.** None was tried. That rule stays: without it, a flood with no time to run takes a far region's budget for as long as it lasts, and 84% of its
 users are refused.
 
-**Tests.** `KnownBug.ARegionWhoseShortCallersSurge*` is expected to fail. Its margin is thin: short callers get 0.76 of the patient ones' lanes, against a limit of 0.85.
-Unrelated changes of timing have moved that between 0.73 and 0.855, and other seeds give 0.86 to 0.98.
+**Tests.** `KnownBug.ARegionWhoseShortCallersSurge*` is expected to fail. Short callers must get over 0.7 of the patient ones' lanes, and the bug counts as fixed at 0.95.
+That target was 0.85, which unrelated changes of timing crossed both ways: they have moved the figure between 0.73 and 0.855. At 08a4777b, six sets of six seeds gave 0.77 to 0.93 in the simulator, and the test's own gave 0.853.

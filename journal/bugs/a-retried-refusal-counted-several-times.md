@@ -14,4 +14,7 @@
 Leaving out what a gateway hands back made that exact, and was undone: a caller that then finds no other gateway in reach is refused uncounted (13,834 for 14,193 beside a dead region),
 and a missed alert is worse than a high figure. Nor does any gateway see what the library refuses itself, as when none serves.
 
+The library has since begun to report its own refusals, so it could count a request that was handed back and then refused. But a library of 0.4.0 would not, and nothing in a request
+tells the two apart. That fix therefore needs a new field in `RankRequest`, and has not been tried.
+
 **Tests.** `ARefusedRequest.*`. `KnownBugOfCounts.*` is expected to fail.

@@ -4,5 +4,7 @@
 - **How it showed.** A caller's retries gave some outcomes more weight in a staged change's verdict.
 - **Cause.** Each gateway remembered only its own outcomes.
 - **Fix.** A report lists the outcomes behind its sums, and coordinators take out those that they have seen.
-- **Cost.** A report can be twice as long. It lists at most 500, so beyond 500 outcomes a second in one thread some repeats still count.
-- **Test.** `StagedGateway.AnOutcomeThatIsReported*`
+  A report lists at most 500. At first the others were summed unlisted, so in a test with batches of 4,000 a mean quality of 0.50 came out as 0.67. They now wait for a later report.
+- **Cost.** A report can be twice as long. A thread passes on only 500 outcomes a second, and drops the oldest beyond 50,000, so a step may take longer to pass.
+- **Not chosen.** Listing them all leaves a report's length unbounded. Dropping the excess at once wastes most of an occasional large batch.
+- **Tests.** `StagedGateway.AnOutcomeThatIsReported*`, `StagedGateway.EachOutcomeOfALargeBatch*`

@@ -6,4 +6,4 @@
 - **Fix.** `LinkMemory`. Links may take what the rest of the cap leaves unused, up to a half. Past that, an arriving answer becomes `TOO_MANY_REQUESTS`, and a link with at least the average backlog is closed and dialled again. A response counts until it is freed.
 - **What is left.** The allocator keeps freed pages for about ten seconds. In two runs the gateway grew by 77 and 101 MB under the answers, and by 55 and 65 under the uploads. With that switched off (`MALLOC_CONF=dirty_decay_ms:0`), it was 38 and 12. A proxy's links to its gateways are not counted, and it grew by 69 MB.
 - **Cost.** Under a small cap, fewer of a burst of long answers arrive.
-- **Tests.** `MemoryTest.ALinkWhosePeerDoesNotRead*`, `LongAnswersTest.AreRefusedBeyondTheMemory*`
+- **Tests.** `MemoryTest.ALinkWhosePeerDoesNotRead*`, `LongAnswersTest.AreRefusedBeyondTheMemory*`. `KnownBugOfMemory.*` is expected to fail.

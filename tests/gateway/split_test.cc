@@ -137,6 +137,33 @@ TEST_F(StagedGateway, AnOutcomeThatIsReportedToTwoGatewaysCountsOnce) {
   EXPECT_NEAR(book.Findings(rollout).quality().candidate(), 0.5, 1e-6);
 }
 
+TEST_F(StagedGateway, EachOutcomeOfALargeBatchThatTwoGatewaysGetCountsOnce) {
+  Change(kWide);
+  const wire::Rollout& rollout = products_.rollout();
+  StepBook book;
+  for (const uint64_t gateway : {1, 2}) {
+    Split split(gateway);
+    split.Adopt(snapshot_->pipelines().all().front(), "east");
+    // The second gets only the good ones.
+    for (uint64_t id = 0; id < 4000; id += gateway) {
+      wire::Sample sample;
+      sample.set_id(Random::Mix(id + 1));
+      sample.set_step(StepKey(rollout, wire::Rollout::USERS));
+      sample.set_candidate(id >= 2000);
+      sample.set_user_bucket(id % 5);
+      sample.set_value(1);
+      sample.set_quality(id % 2 == 0 ? 1 : 0);
+      split.OnOutcome(sample);
+    }
+    for (int second = 0; second < 10; ++second) {
+      wire::GatewayReport report;
+      split.Flush(Time(), report);
+      for (const wire::ArmReport& arms : report.arms()) book.Add(Time(), rollout, arms);
+    }
+  }
+  EXPECT_NEAR(book.Findings(rollout).quality().candidate(), 0.5, 1e-6);
+}
+
 TEST(OutcomeSieve, DropsRepeatsAndAbsurdOutcomesButNotARareLossOfAllQuality) {
   OutcomeSieve sieve;
   for (int report = 0; report < 2; ++report) {

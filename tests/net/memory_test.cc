@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <asio/ip/tcp.hpp>
 #include <list>
 
@@ -157,6 +159,25 @@ TEST_F(MemoryTest, AStreamThatNeverReadsIsEndedAloneOnItsConnection) {
   EXPECT_TRUE(IsAnswered(0));
 }
 
+TEST_F(MemoryTest, AStreamThatReadsLosesOnlyTheAnswersThatDoNotFit) {
+  for (const size_t bytes : {kQuarter / 20, kQuarter / 3, kQuarter + 1}) {
+    gateway_.on_message = [&](LinkId link, const wire::Message& message) {
+      gateway_.board.Send(link,
+                          Answer(message.call().request_id() == 1 ? message.call() : Request(2, bytes)));
+    };
+    gateway_.unseen_refusals = 0;
+    bystander_->responses = 0;
+    const int burst = static_cast<int>(kQuarter / bytes) + 2;
+    for (int count = 0; count < burst; ++count) bystander_->Write(Request(2));
+    bystander_->Write(Request(1));
+    ASSERT_TRUE(RunUntil([&] { return bystander_->responses > burst || bystander_->status; }));
+    ASSERT_FALSE(bystander_->status) << bytes;
+    EXPECT_TRUE(bystander_->last.has_answer());
+    EXPECT_GT(gateway_.unseen_refusals, 0);
+    EXPECT_EQ(std::cmp_less(gateway_.unseen_refusals, burst), bytes < kQuarter);
+  }
+}
+
 TEST_F(MemoryTest, RequestsInFlightLeaveRoomForAnotherCaller) {
   std::vector<std::shared_ptr<GrpcConnection>> floods;
   for (int count = 0; count < 2; ++count) {
@@ -176,6 +197,26 @@ TEST_F(MemoryTest, RequestsInFlightLeaveRoomForAnotherCaller) {
   EXPECT_TRUE(IsAnswered(200'000));
   floods.clear();
   EXPECT_TRUE(RunUntil([&] { return front_->in_flight() == 0; }));
+}
+
+using KnownBugOfMemory = NetTest;
+
+TEST_F(KnownBugOfMemory, ALinkToAGatewayTakesALongAnswerThatItHasNoMemoryFor) {
+  End gateway(loop_, nullptr);
+  gateway.on_message = [&](LinkId link, const wire::Message&) {
+    gateway.board.Send(link, Answer(Request(1, 3 << 20)));
+  };
+  const std::unique_ptr<GrpcFront> front = GrpcFront::Open(gateway.board, "127.0.0.1:0", nullptr).value();
+  End proxy(loop_, RankStreamDialler({}));
+  proxy.board.set_link_memory(std::make_shared<LinkMemory>([] { return size_t{1} << 20; }));
+  const LinkId link = proxy.board.Dial(front->address());
+  ASSERT_TRUE(RunUntil([&] { return !proxy.opened.empty(); }));
+  wire::Message call;
+  *call.mutable_call() = Request(1);
+  proxy.board.SendCopy(link, call);
+  ASSERT_TRUE(RunUntil([&] { return !proxy.messages.empty(); }));
+  const size_t taken = proxy.messages.back().response().answer().payload().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, size_t{1} << 20), "taken");
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <span>
 #include <utility>
 
@@ -15,7 +16,8 @@ namespace {
 
 constexpr float kPriceMemory = 500;
 // They then take as much of a report as its sums do.
-constexpr int kListedOutcomes = 500;
+constexpr size_t kListedOutcomes = 500;
+constexpr size_t kMostUnlisted = 100 * kListedOutcomes;
 
 // A depth that the estimate leaves out has its parent's gain, and the parent may be one arm's alone.
 float MostGain(const Catalog& catalog, std::span<const int> depths,
@@ -29,8 +31,7 @@ float MostGain(const Catalog& catalog, std::span<const int> depths,
 
 void ListReported(std::span<const OutcomeSieve::Outcome> outcomes, wire::ArmReport& arms) {
   for (const OutcomeSieve::Outcome& outcome : outcomes) {
-    if (!outcome.reported || outcome.step != arms.step() || arms.outcome_ids_size() >= kListedOutcomes)
-      continue;
+    if (!outcome.reported || outcome.step != arms.step()) continue;
     arms.add_outcome_ids(outcome.id);
     arms.add_outcome_rows(outcome.bucket + (outcome.candidate ? kUserBuckets : 0));
     for (const float figure : {outcome.value, outcome.quality, outcome.expected})
@@ -48,6 +49,7 @@ void Split::Adopt(const PipelinePtr& pipeline, std::string_view region) {
   if (!pipeline->staged()) {
     sampler_ = {};
     outcomes_ = {};
+    unlisted_.clear();
     priced_ = 0;
   }
   shared_depths_.clear();
@@ -117,8 +119,24 @@ void Split::OnOutcome(const wire::Sample& sample) {
                  sample.quality(), sample.supplied_baseline(), true});
 }
 
+std::vector<OutcomeSieve::Outcome> Split::TakeOutcomes() {
+  std::vector<OutcomeSieve::Outcome> taken = outcomes_.Take(LargestStatedGain(pipeline_->catalog()));
+  const auto reported =
+      std::ranges::stable_partition(taken, std::logical_not(), &OutcomeSieve::Outcome::reported);
+  // Ids are random, so a caller's order does not decide which ones wait.
+  if (reported.size() > kListedOutcomes) std::ranges::sort(reported, {}, &OutcomeSieve::Outcome::id);
+  unlisted_.insert(unlisted_.end(), reported.begin(), reported.end());
+  taken.erase(reported.begin(), reported.end());
+  // The latest go first, or a backlog would hide a new fault.
+  const auto listed = unlisted_.end() - static_cast<ptrdiff_t>(std::min(unlisted_.size(), kListedOutcomes));
+  taken.insert(taken.end(), listed, unlisted_.end());
+  unlisted_.erase(listed, unlisted_.end());
+  while (unlisted_.size() > kMostUnlisted) unlisted_.pop_front();
+  return taken;
+}
+
 void Split::Flush(Time now, wire::GatewayReport& report) {
-  const std::vector<OutcomeSieve::Outcome> outcomes = outcomes_.Take(LargestStatedGain(pipeline_->catalog()));
+  const std::vector<OutcomeSieve::Outcome> outcomes = TakeOutcomes();
   for (const OutcomeSieve::Outcome& outcome : outcomes) {
     ArmSums* sums = SumsOf(outcome.step);
     if (sums == nullptr) continue;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <string_view>
 #include <vector>
@@ -57,6 +58,8 @@ class Split {
                 ArmSums& sums) const;
   // Null unless that is a step of the rollout under way.
   ArmSums* SumsOf(uint32_t step);
+  // Those for one report.
+  std::vector<OutcomeSieve::Outcome> TakeOutcomes();
 
   Random random_;
   PipelinePtr pipeline_;
@@ -67,6 +70,9 @@ class Split {
   std::vector<int> shared_depths_;
   UserSampler sampler_;
   OutcomeSieve outcomes_;
+  // A reported outcome counts only in a report that has room to list it, since another gateway may have it
+  // too.
+  std::deque<OutcomeSieve::Outcome> unlisted_;
   // The mean of what the stable arm's answers have lately paid, and how many those are.
   float price_ = 0;
   float priced_ = 0;

@@ -215,6 +215,18 @@ void GrpcCall::Cancel() {
   if (connection_ != nullptr) connection_->Reset(*this, NGHTTP2_CANCEL);
 }
 
+bool GrpcCall::HasRoomFor(size_t bytes) const {
+  if (connection_ == nullptr || !connection_->server_.has_room) return true;
+  const size_t told = connection_->reported_;
+  const size_t untold = std::max(connection_->held_, told) - told;
+  return connection_->server_.has_room(told, untold + bytes, queued() >= kLargeGrpcBytes);
+}
+
+// gRPC reads this error as RESOURCE_EXHAUSTED.
+void GrpcCall::Shed() {
+  if (connection_ != nullptr) connection_->Reset(*this, NGHTTP2_ENHANCE_YOUR_CALM);
+}
+
 GrpcConnection::GrpcConnection(std::unique_ptr<Stream> stream, Server server)
     : stream_(std::move(stream)), server_(std::move(server)) {
   session_ = Callbacks::NewSession(*this);
@@ -327,9 +339,7 @@ void GrpcConnection::Shed(Time now) {
   const size_t goal = held_ / 2;
   WarnRarely(
       absl::StrCat("gRPC from ", stream_->address(), ": memory is short, so its largest calls are ended"));
-  // gRPC reads this error as RESOURCE_EXHAUSTED.
-  for (auto call = calls.begin(); call != calls.end() && held_ > goal; ++call)
-    Reset(**call, NGHTTP2_ENHANCE_YOUR_CALM);
+  for (auto call = calls.begin(); call != calls.end() && held_ > goal; ++call) (*call)->Shed();
   Report();
 }
 

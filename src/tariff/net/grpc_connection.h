@@ -24,6 +24,9 @@ inline constexpr size_t kMaxGrpcResponseBytes = 16 << 20;
 inline constexpr uint32_t kMaxCallsPerConnection = 10'000;
 // A client's unfinished and unsent messages together, on one connection.
 inline constexpr size_t kMaxGrpcHeldBytes = 64 << 20;
+// A response of this size is written only if there is memory for it, and a call with as much to send is
+// behind.
+inline constexpr size_t kLargeGrpcBytes = 64 << 10;
 
 class GrpcConnection;
 
@@ -73,6 +76,10 @@ class GrpcCall {
   bool finished() const { return finished_; }
   // Part of a message has come, and its first bytes as early as `arrived`.
   bool mid_message() const { return deframer_.held() > 0; }
+  // At a server: whether it has the memory to write this many bytes.
+  bool HasRoomFor(size_t bytes) const;
+  // At a server: drops what was written, and ends the call with RESOURCE_EXHAUSTED.
+  void Shed();
 
  private:
   friend class GrpcConnection;
@@ -107,12 +114,14 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
   // Makes the server's side of a call to /PACKAGE.SERVICE/METHOD; null if there is no such method.
   using Router = std::function<GrpcCallPtr(std::string_view method, const Credential& peer)>;
 
-  // What a server needs. The two callbacks may shed or drop any connection.
+  // What a server needs. `on_held` and `on_end` may shed or drop any connection.
   struct Server {
     Router router{};
     // held() has changed by this much.
     std::function<void(ptrdiff_t change)> on_held{};
     std::function<void(GrpcConnection*)> on_end{};
+    // Whether a connection that `holds` so much may take `more`. It is `behind` if its call has a backlog.
+    std::function<bool(size_t holds, size_t more, bool behind)> has_room{};
   };
 
   // A server if there is a router, and a client otherwise.

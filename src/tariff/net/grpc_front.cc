@@ -87,9 +87,19 @@ void GrpcFront::Accept(std::unique_ptr<Stream> stream) {
       std::move(stream), GrpcConnection::Server{route, [this](ptrdiff_t change) { OnHeld(change); },
                                                 [this](GrpcConnection* ended) {
                                                   shared_->connections -= connections_.erase(ended);
-                                                }});
+                                                },
+                                                std::bind_front(&GrpcFront::HasRoom, this)});
   connections_.emplace(connection.get(), connection);
   ++shared_->connections;
+}
+
+// What others hold is no reason to refuse a caller that holds little, since they are the ones to be shed.
+bool GrpcFront::HasRoom(size_t holds, size_t more, bool behind) const {
+  const size_t limit = shared_->quarter;
+  const size_t own = holds + more;
+  const size_t total = buffered_.total() + more;
+  // A backlog leaves as much free as it takes, so that another caller's answer does not get it shed.
+  return behind ? total + own <= limit || own <= limit / 8 : total <= limit || own < total / 2;
 }
 
 void GrpcFront::OnHeld(ptrdiff_t change) {

@@ -62,6 +62,7 @@ class GrpcFront {
   size_t in_flight() const { return requests_.held(); }
 
  private:
+  bool HasRoom(size_t holds, size_t more, bool behind) const;
   void OnHeld(ptrdiff_t change);
   // Without `alarm`, it leaves the other threads alone.
   void ShedExcess(bool alarm);

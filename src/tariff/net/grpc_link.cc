@@ -10,7 +10,9 @@
 #include "tariff/mesh/spares.h"
 #include "tariff/net/coming_replies.h"
 #include "tariff/net/grpc_connection.h"
+#include "tariff/net/log.h"
 #include "tariff/net/request_parts.h"
+#include "tariff/net/unread_items.h"
 
 namespace tariff {
 namespace {
@@ -233,12 +235,15 @@ class UnaryCall final : public ServedCall {
 
 class StreamCall final : public ServedCall {
  public:
-  using ServedCall::ServedCall;
+  StreamCall(Switchboard& board, const Credential& peer, RequestMemory::Account account)
+      : ServedCall(board, peer, std::move(account)), unread_(board.loop(), [this](Time) { EndIfUnread(); }) {}
 
  private:
   void Respond(const v1::RankResponse& response, std::string&& payload) override {
     received_ = response.received();
-    if (unseen_ == 0) {
+    if (response.has_answer() && !Admits(response.answer(), payload.size())) {
+      Withhold(response);
+    } else if (unseen_ == 0) {
       WriteWith(response, std::move(payload));
     } else {
       v1::RankResponse counted = response;
@@ -247,6 +252,33 @@ class StreamCall final : public ServedCall {
     }
     if (IsFinal(response)) Settle(response);
     FinishIfDone();
+  }
+
+  // A stream that holds too much is shed, which would end every request on it.
+  bool Admits(const v1::Answer& answer, size_t detached_bytes) {
+    const size_t bytes = ItemBytes(answer) + answer.payload().size() + detached_bytes;
+    if (bytes < kLargeGrpcBytes) return true;
+    const bool was_full = std::exchange(full_, !HasRoomFor(bytes));
+    if (!full_) unread_.Cancel();
+    if (full_ && !was_full) unread_.Set(Now() + kTimeToRead);
+    return !full_;
+  }
+
+  // A baseline needs no refusal, since a final response follows it.
+  void Withhold(const v1::RankResponse& response) {
+    if (response.provisional()) return;
+    v1::RankResponse refusal = response;
+    refusal.mutable_refusal()->set_reason(v1::Refusal::TOO_MANY_REQUESTS);
+    refusal.set_received(received_ + unseen_);
+    Count(v1::Refusal::TOO_MANY_REQUESTS);
+    Write(refusal);
+  }
+
+  void EndIfUnread() {
+    full_ = false;
+    if (queued() < kLargeGrpcBytes) return;
+    WarnRarely("a stream is ended, since its caller does not keep up and memory is short");
+    Shed();
   }
 
   void OnStart(Time now) override { Open(now); }
@@ -303,6 +335,7 @@ class StreamCall final : public ServedCall {
 
   // Requests up to this size all count as that, so nothing need be remembered of each.
   static constexpr size_t kSmallBytes = 512;
+  static constexpr Duration kTimeToRead = std::chrono::seconds(1);
 
   struct Owed {
     size_t requests = 0;
@@ -319,6 +352,9 @@ class StreamCall final : public ServedCall {
   // Those read whole, and those that had begun to arrive when the server had drained.
   uint64_t messages_ = 0;
   std::optional<uint64_t> awaited_;
+  // The last large answer found no room. The timer runs from the first of those in a row.
+  bool full_ = false;
+  Timer unread_;
 };
 
 class DialledCall final : public GrpcCall, public Link {

@@ -110,6 +110,7 @@ void Fleet::Resume(const Nodes& nodes) {
       node.host = Host{Spender(1, random_.Next()), WindowMeter(now), membership::Attachment(id)};
       Spender& spender = node.host->spender;
       spender.Resume(now, node.memory);
+      node.host->meter = WindowMeter(std::max(now, spender.accrues_from()));
       node.host->attachment.Resume({spender.matcher(), !spender.heir().empty()});
       if (!spender.matcher().empty()) node.host->matcher = IdOf(spender.matcher());
     }

@@ -1,5 +1,6 @@
 #include "budget/fleet.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <vector>
@@ -209,18 +210,32 @@ TEST_P(RandomLeaseFaults, NoSecondPassesABudgetAndAllOfItIsLeasedAfterwards) {
   }
 }
 
+Fleet::Options SplitOptions(uint64_t seed) {
+  Fleet::Options options = RandomOptions(seed);
+  options.regions = 1;
+  options.bursty = false;
+  options.one_shard = seed % 4 != 0;
+  return options;
+}
+
+TEST(KnownBugOfLentFloors, OneIsSpentTwiceForAMomentOnceItsFirstHoldersWillsAreRevoked) {
+  constexpr uint64_t kSeed = 201873;
+  Fleet fleet(SplitOptions(kSeed));
+  RandomSplits(fleet, kSeed);
+  fleet.Run(3s);
+  EXPECT_LE(fleet.peak_spend(), 1.05);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fleet.peak_leased(), 1 + 1e-6), "peak_leased");
+}
+
 TEST_P(RandomLeaseFaults, NoHeirLendsWhatAnotherDoes) {
   constexpr uint64_t kSeedsInATest = 15;
   // Each of these has shown an overspend.
-  std::vector<uint64_t> seeds = {
-      std::vector<uint64_t>{244, 359, 396, 455, 943, 2116, 2663, 2892}.at(GetParam())};
+  const std::vector<std::vector<uint64_t>> found = {{244, 101087}, {359, 101447}, {396},  {455},
+                                                    {943},         {2116},        {2663}, {2892}};
+  std::vector<uint64_t> seeds = found.at(GetParam());
   for (uint64_t i = 0; i < kSeedsInATest; ++i) seeds.push_back(GetParam() * kSeedsInATest + i);
   for (const uint64_t seed : seeds) {
-    Fleet::Options options = RandomOptions(seed);
-    options.regions = 1;
-    options.bursty = false;
-    options.one_shard = seed % 4 != 0;
-    Fleet fleet(options);
+    Fleet fleet(SplitOptions(seed));
     RandomSplits(fleet, seed);
     fleet.Run(kElection + kLeaseTerm + 2 * kEscrowTerm);
     EXPECT_GT(fleet.Run(3s).leased, 0.98) << "seed " << seed;

@@ -210,6 +210,58 @@ TEST_F(LeaseRules, AFloorThatWasLentCountsForAMatcherThatASuccessorCannotHear) {
   }
 }
 
+// If `b` has missed the cap, it takes its stored floor as an opening one.
+TEST_F(LeaseRules, SuchAFloorIsNotStoredForThatMatcherWhileItsFirstHolderCanSpendIt) {
+  Giver successor(now_, {Version{2}, kLongAgo}, CapId(), kCap, Listing({{"a", 0.5}, {"b", 0.5}}));
+  a_ = Matcher("a", Opening{0.5, now_});
+  other_host_.MoveTo("a");
+  Beat(other_host_, a_);
+  now_ += 2s;
+  for (int round = 0; round < 3; ++round) {
+    now_ += 50ms;
+    Report(a_, successor);
+    successor.Aim("a", kCap / 2, kCap / 2);
+    Deliver(Grants(successor));
+  }
+  ASSERT_EQ(a_.Floor(now_, CapId()), 0.5);
+  EXPECT_FALSE(successor.Propose(now_));
+}
+
+TEST_F(LeaseRules, TheFloorOfARetiredMatcherCountsUntilItsSilentHeirIsRetiredToo) {
+  now_ += kLeaseTerm + kSilence;
+  giver_.OnVersion(now_, kCap, Listing({{"b", 0.5}}));
+  EXPECT_EQ(giver_.Withheld(now_), kCap / 2);
+  giver_.OnVersion(now_, kCap, {});
+  EXPECT_EQ(giver_.Withheld(now_), 0);
+}
+
+TEST_F(LeaseRules, AHostThatLeavesFreesNothingOnWhichTheOthersSubleasesRest) {
+  other_host_.MoveTo("a");
+  uint64_t leaver = 0;
+  for (const Time end = now_ + kEscrowTerm + 1s; now_ < end; Settle(50ms, kCap, kCap / 2))
+    a_.Aim(now_, leaver = Beat(other_host_, a_), 0, kCap);
+  const double leased = a_.Lease(now_, session_, kLongest).lanes();
+  ASSERT_NEAR(leased, kCap, 1e-6);
+  other_host_.Finish();
+  Beat(other_host_, a_);
+  a_.Aim(now_, leaver, 0, 0);
+  const wire::Holding holding = a_.Holdings(now_).at(0);
+  ASSERT_EQ(holding.sessions_size(), 1);
+  EXPECT_GE(holding.held().spread() * holding.lanes(0) * kCap, leased - 1e-6);
+  EXPECT_LT(a_.Part(session_), 0.6 * kCap);
+}
+
+TEST(Estate, IsSettledWithoutItsHeirsOnceEveryEarlierFloorHasEnded) {
+  Estate estate(Time(1h), /*unsettled=*/true);
+  wire::Grant grant;
+  grant.set_bequeathed(0.5);
+  estate.OnGrant(grant);
+  estate.Update(Time(1h) + kFloorTerm);
+  EXPECT_EQ(estate.bequeathed(), 0.5);
+  estate.Update(Time(1h) + NoShorter(kFloorTerm));
+  EXPECT_EQ(estate.bequeathed(), 0);
+}
+
 TEST_F(LeaseRules, AHostIsAdmittedOnlyOnceARollWithItIsKept) {
   ASSERT_TRUE(giver_.ProposeRolls(now_));
   other_host_.MoveTo("a");

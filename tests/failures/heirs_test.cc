@@ -3,9 +3,11 @@
 #include <gtest/gtest.h>
 
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "failures/known.h"
 #include "failures/reshaping.h"
 
 namespace tariff::lab {
@@ -119,6 +121,66 @@ TEST(Heirs, AThirdOfTheHostsPauseWithTheirMatcherAndThePlanner) {
     trial.engine().Pause(node);
   trial.FinishWithinTheCap();
   EXPECT_EQ(trial.Unanswered(11500ms), 0);
+}
+
+TEST(Heirs, OneDeadHostBesideADeadStandbyHoldsNoFloorOnceTheOthersAreReplaced) {
+  Shard trial(24s, 900);
+  const std::vector<NodeId> hosts = trial.All(Kind::kHost);
+  trial.Kill({trial.standby, hosts[0]});
+  trial.Until(11s);
+  for (const NodeId host : std::span(hosts).subspan(1)) {
+    trial.Stop({host});
+    trial.Start({host});
+    trial.Until(trial.run().now() + 300ms);
+  }
+  trial.FinishWithinTheCap();
+  EXPECT_EQ(trial.Unanswered(21s), 0);
+  EXPECT_GT(trial.Lanes(22s, 24s), 0.85 * kCap);
+}
+
+TEST(Heirs, ACutThatOnlyAnHeirAndItsLodgersHaveMissedIsMadeUpFor) {
+  Reshaping trial(Script(18s, R"(
+      regions.east = { hosts = { gen2 = 6 }, rate = 400, rtt_ms = { west = 400 } }
+      regions.west = { hosts = { gen2 = 6 }, rate = 150 })"),
+                  WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(8); }));
+  trial.Until(7s);
+  std::set<sim::MachineId> away(trial.cell(0).hosts.begin(), trial.cell(0).hosts.end());
+  away.insert({trial.Find(Kind::kMatcher, 0), trial.Find(Kind::kMatcher, 1), trial.Find(Kind::kGateway)});
+  away.erase(trial.WorkingMatcher());
+  trial.Partition(away);
+  trial.Until(11s);
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget_lanes(3); });
+  trial.run().Finish();
+  EXPECT_GT(trial.newest().plan().regions(kEast).stranded(), 1);
+  EXPECT_GT(trial.Lanes(15s, 18s, kEast), 1);
+  EXPECT_LE(trial.MostLanes(15s, 18s), 1.05 * 3);
+}
+
+// The first baselines of the burst are paid for long after they have run.
+TEST(Heirs, HostsThatResumeTheirSessionsFirstPayForTheirPredecessorsWork) {
+  for (const Duration after : {40ms, 70ms, 120ms}) {
+    Reshaping trial(Script(7s, R"(
+        regions.east = { hosts = { gen2 = 2 }, budget = 0.08, rate = [[0, 2], [5, 2], [5.001, 600], [7, 600]] })"));
+    trial.Until(5s + after);
+    trial.Restart(trial.All(Kind::kHost));
+    trial.Finish();
+    EXPECT_LE(trial.Figure("region_spend_peak"), 1.05) << Millis(after);
+  }
+}
+
+TEST(KnownBugOfHeirs, HostsThatAreCutOffWithTheStandbyCanLoseTheirFloor) {
+  int64_t unanswered = 0;
+  for (Duration after = 0ms; after < 500ms; after += 100ms) {
+    Shard trial(15s);
+    trial.Until(8s + after);
+    std::set<sim::MachineId> away = {trial.standby};
+    for (const Kind kind : {Kind::kHost, Kind::kGateway})
+      std::ranges::copy(trial.All(kind), std::inserter(away, away.end()));
+    trial.Partition(away);
+    trial.FinishWithinTheCap();
+    unanswered += trial.Unanswered(13s);
+  }
+  KNOWN_TO_FAIL(EXPECT_EQ(unanswered, 0));
 }
 
 // The matcher has a planner and new hosts, and its old hosts have its heir.

@@ -56,5 +56,32 @@ TEST(KnownBugOfLostMatchers, WithoutAPlannerOneThatDiesWithHalfOfItsHostsLeavesT
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(10s), 0), "Unanswered");
 }
 
+// The census may have dropped them meanwhile (budget/fence.h).
+TEST(KnownBugOfLostMatchers, HostsThatWereCutOffLongBeforeTheCoordinatorsDiedAreFencedOut) {
+  Reshaping trial(Script(18s, "regions.east = { hosts = { gen2 = 6 }, rate = 100 }",
+                         R"({ at_s = 12, do = "kill", role = "control" })"));
+  trial.Until(3s);
+  trial.Partition({trial.cell(0).hosts.begin(), trial.cell(0).hosts.end()});
+  trial.Until(14s);
+  trial.Partition({});
+  trial.run().Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(17s), 0), "Unanswered");
+}
+
+// The new planner finds no rolls, so the dead matcher may have a lease on the whole cap.
+TEST(KnownBugOfLostMatchers, NewHostsWaitOutALeaseIfOneStaysDownWhileTheCoordinatorsRestart) {
+  Reshaping trial(Script(15s, "regions.east = { hosts = { gen2 = 6 }, rate = 300, budget = 0.8 }"));
+  const NodeId host = trial.Find(Kind::kHost);
+  trial.Until(3s);
+  trial.Stop({host});
+  trial.Until(5s);
+  trial.Kill({trial.Find(Kind::kMatcher, trial.WorkingMatcher() == trial.Find(Kind::kMatcher) ? 1 : 0)});
+  trial.Restart(trial.All(Kind::kCoordinator));
+  trial.Start({host});
+  trial.run().Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(trial.Answers(host, 9s, 11s), 0), "Answers");
+  EXPECT_GT(trial.Answers(host, 14s, 15s), 0);
+}
+
 }  // namespace
 }  // namespace tariff::lab

@@ -359,8 +359,9 @@ TEST(KnownBugOfSilentCells, LeavesEachCellThatStartsAfterARestoreAPartOfItsOwn) 
   }
   trial.run().Finish();
   EXPECT_LT(trial.Allowances(), 2.5 + 0.01);
+  EXPECT_GT(trial.Allowances(), 2.5 - 1.1 * 0.5 - 0.01) << "all but the dead hosts' spread";
   KNOWN_TO_FAIL(EXPECT_GT(trial.Allowances(), 2 - 0.01));
-  KNOWN_TO_FAIL(EXPECT_EQ(trial.Unanswered(23s), 0));
+  EXPECT_EQ(trial.Unanswered(23s), 0);
 }
 
 TEST(SilentCell, ThatReturnsAddsItsPartToThatOfCellsWhichHaveSinceForgotten) {

@@ -31,6 +31,14 @@ TEST_F(SessionFiles, GoToTheNextProcessOfTheSameHostOnceTheLastHasEnded) {
   EXPECT_EQ(Open()->Load(), "session");
 }
 
+TEST_F(SessionFiles, ThatAreCopiesAreNotResumed) {
+  const auto running = Open();
+  running->Store("session");
+  const fs::path file = *fs::directory_iterator(folder_);
+  fs::copy_file(file, file.string() + "-copy");
+  EXPECT_EQ(Open()->Load(), "");
+}
+
 TEST_F(SessionFiles, ThatCannotBeBroughtUpToDateAreRemoved) {
   for (const std::string& next : {std::string(), std::string(5000, 'x')}) {
     Open()->Store("session");

@@ -1,6 +1,7 @@
 #include "tariff/budget/estate.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <limits>
 #include <utility>
@@ -45,6 +46,7 @@ void Estate::OnEscrow(uint64_t session, uint32_t lanes, const wire::Escrow& escr
                        .dated = started_,
                        .ends = started_ + NoShorter(kFloorTerm)};
   Raise(member.will->most, escrow.terms());
+  member.will->lane_part.Add(started_, 1.0 / escrow.lanes(), kNever, member.sent);
 }
 
 bool Estate::OnHeard(Time now, Time sent_after, uint64_t session, uint64_t deposit) {
@@ -54,6 +56,7 @@ bool Estate::OnHeard(Time now, Time sent_after, uint64_t session, uint64_t depos
   const bool awaited = awaited_ && member.kept <= *awaited_ && deposit > member.kept;
   member.heard_at = now;
   member.kept = std::max(member.kept, deposit);
+  if (member.will && deposit > 0) member.will->lane_part.DropThrough(deposit - 1);
   if (member.will && member.will->recent_from != 0 &&
       (deposit >= member.will->recent_from || sent_after >= member.will->earlier_until)) {
     member.will->most = std::exchange(member.will->recent, {});
@@ -86,7 +89,17 @@ void Estate::Note(uint64_t session, Attendance attendance) {
     member->second.attendance = attendance;
 }
 
+template <class Test>
+double Estate::FewestLanes(Test test) const {
+  double part = Missing() > 0 ? 1 / former_lanes_ : 0;
+  for (const auto& [id, member] : members_) {
+    if (member.will && test(member)) part = std::max(part, member.will->lane_part.At(started_));
+  }
+  return part > 0 ? std::round(1 / part) : 0;
+}
+
 void Estate::Update(Time now) {
+  unsettled_ &= now < started_ + NoShorter(kFloorTerm);
   constexpr uint64_t kAll = std::numeric_limits<uint64_t>::max();
   // Of the deposits that hosts may keep: the latest that one is known to, and the earliest.
   uint64_t latest = 0;
@@ -105,6 +118,7 @@ void Estate::Update(Time now) {
   }
   std::erase_if(named_, [&](const auto& heir) { return heir.second < earliest_will; });
 
+  const auto is_absent = [&](const Member& it) { return deserted_ || it.attendance == Attendance::kAbsent; };
   double present = 0;
   double gone = Missing();
   awaited_.reset();
@@ -114,7 +128,7 @@ void Estate::Update(Time now) {
     member.known |= member.joined < earliest;
     member.witnessed |= member.known || member.joined < latest || (named_.empty() && !InDoubt());
     if (!member.known) awaited_ = std::max(awaited_.value_or(0), member.joined);
-    const bool absent = deserted_ || member.attendance == Attendance::kAbsent;
+    const bool absent = is_absent(member);
     if (member.has_escrow && !absent) present += member.lanes;
     if (!member.will) continue;
     if (absent) gone += member.lanes;
@@ -122,7 +136,9 @@ void Estate::Update(Time now) {
     if (absent || (member.attendance == Attendance::kUnanswering && now >= member.heard_at + kHoldingPeriod))
       revokes_ = std::max(revokes_.value_or(kLongAgo), member.will->dated);
   }
-  bequeathed_ = gone > present ? AgreedFloor() * Portion(gone, gone + present) : 0;
+  // Their wills still count hosts that have since left for good.
+  const double all = std::max(gone + present, FewestLanes(is_absent));
+  bequeathed_ = 2 * gone > all ? AgreedFloor() * Portion(gone, all) : 0;
   // The missing hosts could agree on a floor that none of the others had been told of.
   if (unsettled_ && (former_lanes_ == 0 || Missing() > returned_lanes_))
     bequeathed_ = std::max(bequeathed_, bound_.value_or(0));
@@ -135,6 +151,7 @@ double Estate::AgreedFloor() const {
     if (member.will) floors.emplace_back(member.will->most.floor(), member.lanes);
     if (member.has_escrow) lanes += member.lanes;
   }
+  lanes = std::max(lanes, FewestLanes([](const Member&) { return true; }));
   std::ranges::sort(floors, std::greater());
   double agreeing = 0;
   for (const auto& [floor, its_lanes] : floors) {
@@ -177,6 +194,7 @@ void Estate::Deposit(Time now, uint64_t session, uint64_t number, Time until, wi
   for (const uint32_t heir : heirs_) named_[heir] = number;
   Will& will = member.will ? *member.will : member.will.emplace(Will{});
   Raise(will.most, escrow.terms());
+  will.lane_part.Add(now, 1.0 / escrow.lanes(), kNever, number);
   // Once the host keeps a lower one, the higher ones before it need not be waited for.
   if (will.recent_from == 0 || escrow.terms().floor() < will.recent.floor() * (1 - kWorthSending)) {
     will.recent.Clear();
@@ -194,7 +212,7 @@ void Estate::Show(wire::Holding& holding) const {
   for (const auto& [id, member] : members_) {
     if (member.will) Raise(most, member.will->most);
   }
-  most.set_floor(AgreedFloor());
+  most.set_floor(std::max(AgreedFloor(), unsettled_ ? bound_.value_or(0) : 0));
   Raise(*holding.mutable_held(), most);
   std::set<uint32_t> heirs(heirs_.begin(), heirs_.end());
   for (const auto& [heir, deposit] : named_) heirs.insert(heir);

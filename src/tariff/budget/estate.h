@@ -66,6 +66,8 @@ class Estate {
     wire::Terms most;
     wire::Terms recent;
     uint64_t recent_from = 0;
+    // For each that the host may keep: one over the lanes that it counts.
+    Outstanding lane_part;
     // Until when the host may take the earlier ones to an heir, and any.
     Time earlier_until = kLongAgo;
     Time until = kLongAgo;
@@ -92,6 +94,9 @@ class Estate {
   double Missing() const { return unsettled_ ? std::max(0.0, former_lanes_ - returned_lanes_) : 0; }
   // Hosts of which it knows nothing may have wills.
   bool InDoubt() const { return unsettled_ && (Missing() > 0 || (former_lanes_ == 0 && bound_)); }
+  // The fewest lanes that the will of a missing host can count, or that of a member that passes the test.
+  template <class Test>
+  double FewestLanes(Test test) const;
   // The largest floor on which the wills of most lanes could agree.
   double AgreedFloor() const;
 

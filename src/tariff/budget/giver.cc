@@ -124,6 +124,16 @@ void Giver::PassOn(Time now, const Account& account, double floor) {
   }
 }
 
+double Giver::Lent(Time now, const Account& account) const {
+  const wire::Holding& holding = account.last;
+  const double usable = holding.has_usable_floor() ? holding.usable_floor() : holding.held().floor();
+  if (Number(office_.epoch) < cap_.since() || usable >= account.first_entry / 2) return 0;
+  // It already leaves unspent all that the roll's missing hosts could have, at any matcher.
+  if (holding.unsettled() && !account.rolled.empty() && holding.bequeathed() >= Bequeathed(now, account))
+    return 0;
+  return Within(account.first_entry - holding.bequeathed(), 1);
+}
+
 void Giver::FindUnstored(Time now) {
   borrows_ = false;
   for (auto& [matcher, account] : accounts_) {
@@ -168,9 +178,11 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
   }
   std::vector<const Account*> retired;
   for (auto& [matcher, account] : accounts_) {
-    if (!listed.contains(matcher) && std::exchange(account.inherited, false)) retired.push_back(&account);
+    if (listed.contains(matcher)) continue;
+    account.stored.reset();
+    retired.push_back(&account);
   }
-  for (const Account* account : retired) PassOn(now, *account, account->FloorCount(now));
+  for (const Account* account : retired) LeaveToSilentHeir(now, *account);
   std::erase_if(accounts_, [&](const auto& named) {
     const auto& [matcher, account] = named;
     return !listed.contains(matcher) && (account.entry || now > account.echo.heard_at + kLeaseTerm);
@@ -207,6 +219,10 @@ void Giver::OnHolding(Time now, const wire::Holding& holding) {
   }
   Account& account = Open(holding.matcher());
   account.region = holding.region();
+  if (holding.process() != account.last.process()) {
+    account.first_sent = FromStamp(holding.sent_us());
+    account.former_spread = account.spread.At(now);
+  }
   account.last = holding;
   account.echo = {FromStamp(holding.sent_us()), now};
   account.answered = false;
@@ -218,13 +234,7 @@ void Giver::OnHolding(Time now, const wire::Holding& holding) {
   }
   if (holding.epoch() == Number(office_.epoch) && holding.serial() >= account.acknowledged &&
       holding.serial() <= serial_) {
-    const double usable = holding.has_usable_floor() ? holding.usable_floor() : holding.held().floor();
-    // Only an earlier planner of this cap can have lent it.
-    const bool inherits = Number(office_.epoch) >= cap_.since();
-    const double lent = inherits && usable < account.first_entry / 2
-                            ? Within(account.first_entry - holding.bequeathed(), 1)
-                            : 0;
-    if (account.inherited) PassOn(now, account, account.borrowed + lent);
+    if (account.inherited) PassOn(now, account, account.borrowed + Lent(now, account));
     Acknowledge(now, account);
   }
   account.CountWaiting();
@@ -242,6 +252,9 @@ void Giver::Acknowledge(Time now, Account& account) const {
   account.lease.DropThrough(serial);
   account.brought.DropThrough(serial);
   account.lease_shrinks = holding.lease_shrinks();
+  // Once its predecessor's escrows have ended, only heirs can have the floor, and it shows their part as
+  // held.
+  if (account.echo.stamp >= account.first_sent + NoShorter(kEscrowTerm)) account.floor.DropThrough(serial);
   // Only a session that is counted can have an escrow.
   if (!holding.young() || (account.complete && account.sessions.empty() && account.rolled.empty())) {
     account.floor.DropThrough(serial);
@@ -311,16 +324,19 @@ Giver::Silent Giver::SumSilent(Time now, const std::string& region) const {
     if (!region.empty() && account.region != region) continue;
     if (const double assured = account.assured.At(now); assured > 0)
       regions[account.region].beyond += assured;
+    if (account.Live(now) && account.WithSilentHeirs(now) > 0)
+      regions[account.region].bequeathed += account.WithSilentHeirs(now) * lanes_;
     if (now < std::max(opened_at_, account.echo.heard_at) + kSilence || account.Live(now)) continue;
     regions[account.region].held += (account.inherited ? account.floor.At(now) : account.Count(now)) * lanes_;
   }
   for (const auto& [name, lanes] : silent_spend_) {
     if (!region.empty() && name != region) continue;
     Silent& silent = regions[name];
-    silent.beyond = std::max(silent.beyond, lanes - silent.held - kRounding * lanes_);
+    silent.beyond = std::max(silent.beyond, lanes - silent.held - silent.bequeathed - kRounding * lanes_);
   }
   for (const auto& [name, silent] : regions) {
     sum.held += silent.held;
+    sum.bequeathed += silent.bequeathed;
     sum.beyond += silent.beyond;
   }
   return sum;
@@ -328,7 +344,7 @@ Giver::Silent Giver::SumSilent(Time now, const std::string& region) const {
 
 double Giver::Stranded(Time now, const std::string& region) const {
   const Silent sum = SumSilent(now, region);
-  return std::min(sum.held, Withheld(now)) + sum.beyond;
+  return std::min(sum.held, Withheld(now)) + sum.bequeathed + sum.beyond;
 }
 
 bool Giver::AwaitsEntry(Time now) const {
@@ -397,7 +413,8 @@ void Giver::MakeUp(Time now, bool stuck) {
   std::vector<Claim> claims;
   double baselines = 0;
   for (auto& [matcher, account] : accounts_) {
-    const double held = (stuck ? account.Count(now) : account.aimed_lease) * lanes_;
+    const double held =
+        ((stuck ? account.Count(now) : account.aimed_lease) - account.WithSilentHeirs(now)) * lanes_;
     if (!account.Live(now) || held <= 0) continue;
     const double need = Within(account.last.need(), account.lanes + account.waiting);
     live.push_back(&account);
@@ -407,8 +424,8 @@ void Giver::MakeUp(Time now, bool stuck) {
   const std::vector<double> allowed = Divide(std::max(left, baselines), claims);
   const std::vector<double> with_depth = Divide(left, claims);
   for (size_t m = 0; m < live.size(); ++m) {
-    live[m]->aimed_withheld = {Within(1 - allowed[m] / claims[m].most, 1),
-                               Within(1 - with_depth[m] / allowed[m], 1)};
+    const double share = claims[m].most + live[m]->WithSilentHeirs(now) * lanes_;
+    live[m]->aimed_withheld = {Within(1 - allowed[m] / share, 1), Within(1 - with_depth[m] / allowed[m], 1)};
   }
 }
 
@@ -499,9 +516,19 @@ wire::Grant Giver::Give(Time now, Account& account, wire::Terms terms, bool admi
 std::optional<wire::Floors> Giver::Propose(Time now) {
   wire::Floors floors;
   bool changed = false;
+  // Rule 8. A matcher that has missed the cap takes its stored floor unasked. So one that may have been lent
+  // stays stored for its first holder, until all counts fit.
+  double counted = 0;
+  absl::flat_hash_set<std::string> in_doubt;
+  for (const auto& [matcher, account] : accounts_) {
+    counted += account.Count(now);
+    if (account.inherited && account.FloorCount(now) > account.entry) in_doubt.insert(account.listed_region);
+  }
   const auto need = [&](const Account& account) {
-    return std::max(account.FloorCount(now),
-                    account.Live(now) ? std::max(account.floor.At(now), account.aimed_floor) : 0);
+    const double own = std::max(account.FloorCount(now),
+                                account.Live(now) ? std::max(account.floor.At(now), account.aimed_floor) : 0);
+    if (counted <= 1 + kRounding || !in_doubt.contains(account.listed_region)) return own;
+    return std::max(account.inherited ? 0 : own, account.entry.value_or(0));
   };
   // After a restart of all, nobody is admitted for an escrow's term unless the stored floors fit the cap.
   double all_needed = 0;
@@ -517,9 +544,9 @@ std::optional<wire::Floors> Giver::Propose(Time now) {
     const bool live = account.Live(now);
     const auto is_known = [&](const std::string& heir) { return accounts_.contains(heir); };
     const bool replaced = !account.successors.empty() && std::ranges::all_of(account.successors, is_known);
-    if (replaced ||
-        (now > account.echo.heard_at + kLeaseTerm && account.Count(now) + account.assured.At(now) <= 0 &&
-         !(account.stored && heirs.contains(account.id)))) {
+    if (replaced || (now > account.echo.heard_at + kLeaseTerm &&
+                     account.Count(now) + account.assured.At(now) + need(account) <= 0 &&
+                     !(account.stored && heirs.contains(account.id)))) {
       changed |= account.entry.has_value();
       account.stored.reset();
       continue;

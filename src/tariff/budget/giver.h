@@ -59,9 +59,10 @@ class Giver {
   // In lanes: what matchers that have fallen silent are known to hold, or may be spending if they have missed
   // a cut. Of one region, or of all if that is empty.
   double Stranded(Time now, const std::string& region = {}) const;
-  // The share of the cap that one region's silent matchers hold.
+  // The share of the cap that one region's silent matchers hold, or may be lending as heirs.
   double SilentShare(Time now, const std::string& region) const {
-    return SumSilent(now, region).held / lanes_;
+    const Silent sum = SumSilent(now, region);
+    return (sum.held + sum.bequeathed) / lanes_;
   }
   // By region: the lanes that silent hosts may be spending, if they have missed a cut.
   void SetSilentSpend(std::map<std::string, double> lanes) { silent_spend_ = std::move(lanes); }
@@ -142,6 +143,10 @@ class Giver {
     std::string region;
     std::string listed_region;
     wire::Holding last;
+    // By its own clock, when that process sent the first that arrived.
+    Time first_sent;
+    // The most that its predecessors had.
+    double former_spread = 0;
     Echo echo;
     bool answered = true;
 
@@ -166,6 +171,8 @@ class Giver {
     uint32_t id = 0;
     absl::flat_hash_map<uint32_t, uint64_t> heirs;
     std::optional<Revocation> revocation;
+    // No revocation has been done since one was asked for then.
+    Time revoking_since = kNever;
     // The revocations that it has yet to take, by owner.
     std::vector<std::pair<std::string, Time>> disinherited;
     // Rule 11, in lanes. Only the process that stated it can lower it before its assurances have ended.
@@ -185,6 +192,10 @@ class Giver {
     uint64_t last_serial = 0;
 
     bool Live(Time now) const { return now < acknowledged_at + kSilence; }
+    // The share that it leaves to heirs that do not answer.
+    double WithSilentHeirs(Time now) const {
+      return revoking_since <= now - kSilence ? Within(last.bequeathed(), Count(now)) : 0;
+    }
     // The most of `share` that its sessions can spend.
     double Bound(Time now, double share) const;
     // The same by its spread too.
@@ -199,6 +210,8 @@ class Giver {
 
   struct Silent {
     double held = 0;
+    // It is counted for live matchers.
+    double bequeathed = 0;
     double beyond = 0;
   };
 
@@ -220,11 +233,15 @@ class Giver {
   // Counts that part of its stored floor for a matcher of its region that has not been heard, if there is
   // one.
   void PassOn(Time now, const Account& account, double floor);
+  // The part of its stored floor that an earlier planner may have granted to another matcher.
+  double Lent(Time now, const Account& account) const;
   void FindUnstored(Time now);
   // The most floor that the store covers for it.
   double Covered(Time now, const Account& account) const;
   void OnEstate(Time now, Account& account);
   void PassRevocations(Time now);
+  // A matcher that has been retired has ended, but an heir may still lend its floor.
+  void LeaveToSilentHeir(Time now, const Account& retired);
   // The most that heirs can lend to those of its hosts that its last holding does not list.
   double Bequeathed(Time now, const Account& account) const;
   // Fills in what a grant says about heirs.

@@ -50,7 +50,9 @@ void Giver::PassRevocations(Time now) {
     });
   }
   for (auto& [owner, account] : accounts_) {
-    if (!account.revocation || account.revocation->done) continue;
+    const bool revoking = account.revocation && !account.revocation->done;
+    account.revoking_since = revoking ? std::min(account.revoking_since, now) : kNever;
+    if (!revoking) continue;
     Revocation& revocation = *account.revocation;
     revocation.done = true;
     for (auto& [matcher, heir] : accounts_) {
@@ -62,6 +64,18 @@ void Giver::PassRevocations(Time now) {
       if (heir.Live(now) && heir.last_serial < revocation.serial) heir.answered = false;
     }
     if (revocation.done && account.Live(now)) account.answered = false;
+  }
+}
+
+void Giver::LeaveToSilentHeir(Time now, const Account& retired) {
+  const double floor = retired.FloorCount(now);
+  for (auto& [matcher, heir] : accounts_) {
+    if (floor <= 0 || !heir.stored || heir.Live(now) || !retired.heirs.contains(heir.id)) continue;
+    if (heir.inherited) heir.borrowed += floor;
+    // Lodgers are not among its sessions, but an inherited roll has them.
+    heir.complete &= heir.inherited && retired.inherited;
+    return heir.floor.Add(now, Within(heir.floor.At(now) + floor, 1), now + NoShorter(kFloorTerm),
+                          serial_ + 1);
   }
 }
 
@@ -95,7 +109,7 @@ double Giver::Bequeathed(Time now, const Account& account) const {
     if (const auto known = account.rolled.find(HostOf(session)); known != account.rolled.end())
       away -= known->second;
   }
-  return Within(account.spread.At(now) * away, account.floor.At(now));
+  return Within(account.former_spread * away, account.floor.At(now));
 }
 
 }  // namespace tariff::budget

@@ -73,6 +73,7 @@ void Giver::Inherit(Time now, const Rolls& rolls) {
     if (account.inherited) account.lease_shrinks = roll.leases_shrink;
     account.per_lane.Add(now, roll.per_lane, now + NoShorter(kFloorTerm));
     account.spread.Add(now, roll.spread, now + NoShorter(kFloorTerm));
+    account.former_spread = account.spread.At(now);
     account.rolled = *roll.hosts;
     for (const auto& [host, lanes] : account.rolled) account.lanes += lanes;
   }

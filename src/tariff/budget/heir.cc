@@ -142,11 +142,14 @@ bool Heir::Update(Time now) {
       update_at_ = std::min(
           {update_at_, lodger.present_until, now < lodger.counts_from ? lodger.counts_from : kNever});
     }
-    guests_portion_ = Portion(counted, lanes_) * Within(guests / counted, 1);
-    portion_ = Portion(counted, lanes_) - guests_portion_;
+    guests_aim_ = Portion(counted, lanes_) * Within(guests / counted, 1);
+    portion_ = Portion(counted, lanes_) - guests_aim_;
     lender_.LendOnly(now, portion_, lanes_);
   }
   lender_.Update(now);
+  // Rule 3. Lodgers may still have the part of one that has become a guest.
+  guests_portion_ = lender_.overdrawn() ? std::min(guests_portion_, guests_aim_) : guests_aim_;
+  if (guests_portion_ < guests_aim_) update_at_ = NextWake();
   return due;
 }
 

@@ -68,9 +68,10 @@ class Heir {
   std::map<uint64_t, Lodger> lodgers_;
   // The most that any of their wills counts.
   uint32_t lanes_ = 0;
-  // The lodgers' part of the floor, and the guests'.
+  // The lodgers' part of the floor, the guests', and what that is to rise to.
   double portion_ = 0;
   double guests_portion_ = 0;
+  double guests_aim_ = 0;
   // If it has not waited for its lodgers' presence at the owner to end: when that does.
   Time early_until_ = kLongAgo;
   // Subleases rest on lodgers that have gone until then.

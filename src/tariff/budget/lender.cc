@@ -103,9 +103,12 @@ double Lender::Granted(Time now, size_t scope) const {
                   it.holder->LeaseFor(at, it.lately) - bequeathed);
 }
 
+// The planner counts the base and the bequest, so what this matcher's own heirs lend must fit in those too.
 double Lender::Inherited(Time now, size_t scope) const {
+  const Scope& it = scopes_[scope];
   const double share = bequest_.shares[scope].now;
-  return share > 0 ? std::min(scopes_[scope].base, Granted(now, scope)) + share : 0;
+  const double own = std::min(it.base - it.estate->bequeathed(), Granted(now, scope));
+  return share > 0 ? std::max(0.0, own + share) : 0;
 }
 
 void Lender::Bequeath(Time now, double portion, double most, Bequest& bequest) const {
@@ -203,6 +206,8 @@ Time Lender::LeasedUntil(uint64_t session) const {
 // Without a planner, a session that was forgotten could not be admitted again.
 Time Lender::EndOf(Time now, uint64_t id, const Session& session) const {
   if (session.last && session.most == 0) return session.until;
+  // The planner counts a bequest only beside the guests that it has been shown.
+  if (bequest_.guests.contains(id)) return kNever;
   Time end = std::max(session.escrow_until, session.until);
   for (size_t s = 0; s < kScopes; ++s) {
     const std::optional<Holder>& holder = scopes_[s].holder;
@@ -276,7 +281,7 @@ void Lender::Update(Time now) {
   for (const uint64_t id : over) Forget(id);
   if (!over.empty()) {
     holdings_at_ = std::min(holdings_at_, now);
-    UpdateEstates(now);
+    return Update(now);
   }
   std::vector<Claim> claims;
   claims.reserve(sessions_.size());
@@ -310,7 +315,8 @@ void Lender::Update(Time now) {
     if (now < CountsUntil(session)) update_at_ = std::min(update_at_, CountsUntil(session));
     update_at_ = std::min({update_at_, ends, session.leased.NextFall(now, session.part + kRounding)});
   }
-  if (room < -kRounding) return;
+  overdrawn_ = room < -kRounding;
+  if (overdrawn_) return;
   const double met = wanted > 0 ? std::clamp(room / wanted, 0.0, 1.0) : 0;
   aim = aims.begin();
   for (auto& [id, session] : sessions_) {
@@ -566,6 +572,8 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
   Time leaving_until = now;
   double silent_floor = 0;
   double silent_lanes = 0;
+  double admitted_lanes = 0;
+  double leased = 0;
   for (const auto& [id, session] : sessions_) {
     holding.mutable_held()->set_floor(std::max(holding.held().floor(), session.escrowed[scope].At(now)));
     if (session.Silent()) {
@@ -574,6 +582,10 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
     }
     if (session.most > 0 && now < session.present_until)
       holding.set_fit_lanes(holding.fit_lanes() + session.lanes);
+    if (session.admitted[scope]) {
+      admitted_lanes += session.lanes;
+      leased += session.leased.At(now);
+    }
     leaving_until = std::max(leaving_until, session.leaving_until);
     holding.add_sessions(id);
     holding.add_lanes(session.lanes);
@@ -582,6 +594,10 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
     holding.set_most(holding.most() + Within(session.most, session.lanes));
     if (!session.admitted[scope]) holding.mutable_ended()->Add(session.ended.begin(), session.ended.end());
   }
+  // Rule 12. Subleases may still rest on the presence of hosts that it no longer lists.
+  if (now >= inherited_until_)
+    holding.mutable_held()->set_spread(
+        std::max(holding.held().spread(), Within(leased / own.lanes / admitted_lanes - kRounding, 1)));
   // Nobody else can have that floor yet, and those hosts may return when no planner runs.
   holding.set_most(
       std::max(holding.most(), std::min(silent_floor * scopes_[scope].lanes, holding.most() + silent_lanes)));

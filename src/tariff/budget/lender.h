@@ -129,6 +129,8 @@ class Lender {
   // When the host's last sublease ends.
   Time LeasedUntil(uint64_t session) const;
   Time leased_until() const { return leased_until_; }
+  // At the last update, running subleases took more than the pool.
+  bool overdrawn() const { return overdrawn_; }
   // The host's part of the lanes that are present.
   double EvenPart(uint64_t session) const;
   double Floor(Time now, const wire::CapId& cap) const;
@@ -260,6 +262,7 @@ class Lender {
   uint64_t closed_in_ = 0;
   // The hosts that answer cannot spend the pool, so it waits longer for those that are silent.
   bool short_handed_ = false;
+  bool overdrawn_ = false;
   uint64_t holdings_ = 0;
   uint64_t deposits_ = 0;
   uint64_t rises_;

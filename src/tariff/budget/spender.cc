@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_split.h"
 #include "tariff/budget/estate.h"
 
 namespace tariff::budget {
@@ -35,19 +38,27 @@ Spender::Spender(uint32_t lanes, uint64_t seed) {
 void Spender::Resume(Time now, std::shared_ptr<SessionMemory> memory) {
   memory_ = std::move(memory);
   wire::SavedSession saved;
-  if (!memory_ || !saved.ParseFromString(memory_->Load()) || saved.lanes() != state_.lanes()) return;
+  int64_t until_us = 0;
+  const std::pair<std::string, std::string> parts =
+      absl::StrSplit(memory_ ? memory_->Load() : "", absl::MaxSplits(' ', 1));
+  if (!absl::SimpleAtoi(parts.first, &until_us) || !saved.ParseFromString(parts.second) ||
+      saved.lanes() != state_.lanes())
+    return;
   state_ = std::move(saved);
   had_escrow_ = true;
   wanted_ = stay().matcher();
   wants_lodging_ = state_.has_lodging();
   shown_at_ = left_at_ = now;
   // Its predecessor may have run ahead of its last sublease.
+  accrues_from_ = std::clamp(FromStamp(until_us), now + kShortLease, now + kLongestLead);
   free_at_ = now + (state_.checked_out() ? NoShorter(kLeaving) : kLongestLead);
 }
 
 // A host that has never been under a cap has no admission to keep or to give back.
 void Spender::Save() const {
-  if (memory_) memory_->Store(!last_ && had_escrow_ ? state_.SerializeAsString() : "");
+  if (!memory_) return;
+  const Time paid_by = std::max(until_, accrues_from_);
+  memory_->Store(!last_ && had_escrow_ ? absl::StrCat(Stamp(paid_by), " ", state_.SerializeAsString()) : "");
 }
 
 void Spender::MoveTo(const Place& place) {
@@ -185,7 +196,7 @@ std::optional<Spender::Step> Spender::OnSublease(Time now, const wire::Sublease&
   if (now > until_ && rise_ != lease.rise()) step.gap = rise_ ? Within(lease.least(), lanes_) : 0;
   step.gap = std::min(step.gap, step.lanes);
   lanes_ = step.lanes;
-  until_ = until;
+  if (std::exchange(until_, until) < until && until > now + kShortLease) Save();
   if (!rise_) served_at_ = now;
   rise_ = lease.rise();
   return step;

@@ -31,6 +31,8 @@ class Spender {
   Spender(uint32_t lanes, uint64_t seed);
   // Rule 17. Takes up the session that an earlier process left there, if any, and keeps its own there.
   void Resume(Time now, std::shared_ptr<SessionMemory> memory);
+  // Nothing may accrue before then. That process may have run ahead, on the part that this one takes over.
+  Time accrues_from() const { return accrues_from_; }
 
   // Takes no more subleases from its present matcher, unless it is to stay there. The new session begins
   // when the last of them ends. An empty name only ends the session. A host that `lodges` with an heir keeps
@@ -86,6 +88,7 @@ class Spender {
   Time shown_at_ = kLongAgo;
   Time left_at_ = kLongAgo;
   Time free_at_ = kLongAgo;
+  Time accrues_from_ = kLongAgo;
 
   double lanes_ = 0;
   Time until_ = kLongAgo;

@@ -154,7 +154,7 @@ bool Sublease::Adopt(Time now, const Snapshot& snapshot) {
     // A predecessor may have run ahead of the host budget as far as a window allows, or of a sublease.
     const Duration lead = std::max(FromSeconds(Seconds(kWindow) * (1 - kWindowLimit * HighestAllowance())),
                                    capped() ? kShortLease : Duration{});
-    lanes().Open(started_ + std::min(kLongestLead, lead));
+    lanes().Open(std::max(started_ + std::min(kLongestLead, lead), spender_.accrues_from()));
   }
   if (const Peer* giver = host_.FindPeer(giver_)) giver_version_ = giver->offered;
   lanes().SetLapse(capped() ? std::max(spender_.until(), std::min(now, lanes().lapse())) : kNoLapse);

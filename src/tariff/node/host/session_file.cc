@@ -29,7 +29,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A kill cannot interrupt the write of one page. It holds two bytes of length, and then the session.
+// A kill cannot interrupt the write of one page. It holds two bytes of length, the inode and the session.
 constexpr size_t kPage = 4096;
 
 std::string BootId() { return ReadFile("/proc/sys/kernel/random/boot_id").value_or(""); }
@@ -92,7 +92,8 @@ class SessionFile final : public budget::SessionMemory {
   std::string Load() const override {
     std::string page(kPage, '\0');
     if (!file_ || pread(file_.get(), page.data(), kPage, 0) != std::ssize(page)) return "";
-    return page.substr(2, static_cast<uint8_t>(page[0]) << 8 | static_cast<uint8_t>(page[1]));
+    page = page.substr(2, static_cast<uint8_t>(page[0]) << 8 | static_cast<uint8_t>(page[1]));
+    return page.starts_with(Inode()) ? page.substr(Inode().size()) : "";
   }
 
   void Store(const std::string& bytes) override {
@@ -108,7 +109,14 @@ class SessionFile final : public budget::SessionMemory {
   }
 
  private:
-  bool Write(const std::string& bytes) {
+  // A copy has a lock of its own, so it must not be resumed.
+  std::string Inode() const {
+    struct stat facts {};
+    fstat(file_.get(), &facts);
+    return absl::StrCat(facts.st_dev, ":", facts.st_ino, " ");
+  }
+
+  bool Write(std::string bytes) {
     if (!file_) {
       mkdir(folder_.c_str(), S_IRWXU);
       if (!IsPrivate(folder_)) return false;
@@ -116,6 +124,7 @@ class SessionFile final : public budget::SessionMemory {
       file_ = Descriptor(mkostemp(path_.data(), O_CLOEXEC));
       if (!Lock(file_)) return false;
     }
+    bytes.insert(0, Inode());
     std::string page = {static_cast<char>(bytes.size() >> 8), static_cast<char>(bytes.size())};
     page += bytes;
     errno = EFBIG;

@@ -9,5 +9,6 @@
 - **Fix.** The least call is two thirds of a fair one, or all that is left. A slow figure that rests on fewer than four calls turns stale after 0.4 to 1.6 s. Such a baseline looks again every 10 ms.
 - **Tried and undone.** To wait for room for a fair call during a slow spell doubled a scripted host's refusals. An exact `WhenFits` let calls start as soon as they fitted, and so thinner: one test then refused 240 baselines.
 - **Cost.** A scorer that is truly slow is tried up to three more times when its host starts.
-- **What is left.** The test still fails where its processes stand still for most of a deadline.
+- **What is left.** The test still fails where its processes stand still for most of a deadline. With ten fleets and another load on two cores, 21 of 40 runs failed,
+  six of them before any ranker was spoilt. Each failure was a late response or a refusal. With two or four fleets on two cores, all 32 passed.
 - **Tests.** `StalledCalls.*`.

@@ -15,6 +15,7 @@ import pytest
 from pytest import approx
 
 from harness import BIN, ROOT, loopback_address, wait_for
+from known_bug import known_bug, promise
 from model_fleet import ONE_SCORER, TWO_SCORERS, ModelFleet, api  # noqa: F401
 
 if not (BIN / "tariff-host-onnx").exists() and not os.environ.get("CI"):
@@ -250,6 +251,12 @@ class TestAModelThatTakesNoMadeUpItems:
         serve(shop, that_rejects_zeros(nodes, {"x": ["n", "width"], "seen": ["h"]}, "n"))
         assert shop.scores(IDS, {"seen": [10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
 
+    @known_bug("neither runs nor names show that an input has a length of its own")
+    def test_gets_an_unnamed_history_once(self, shop):
+        nodes = [models.node("ReduceSum", ["seen"], ["sum"]), models.node("Add", ["x", "sum"], ["own"])]
+        serve(shop, that_rejects_zeros(nodes, {"x": [None, None], "seen": [None]}, None))
+        promise(shop.scores(IDS, {"seen": [10]}, x=IDS) == {7: 17, 8: 18, 9: 19}, "the history is repeated")
+
 
 def with_ten_positions():
     nodes = [models.node("Shape", ["x"], ["shape"]), models.node("Gather", ["shape", "one"], ["length"]),
@@ -312,6 +319,21 @@ def test_a_list_that_a_model_empties_itself_is_its_requests_error(switch, operat
     fleet = switch(models.model(nodes, *ports, w=np.ones((1, gates, 1), np.float32), shape=steps))
     assert f"{operator} takes no empty list" in fleet.error(IDS, {"user": [0, 0]}, x=IDS)
     assert fleet.scores(IDS, {"user": [1, 0]}, x=IDS) == {7: 8, 8: 9, 9: 10}
+
+
+def test_a_subgraph_is_guarded_against_empty_lists_and_keeps_its_external_data(shop):
+    branch = models.helper.make_graph([models.node("GatherND", ["kept", "zero"], ["head"])], "branch", [],
+                                      [models.helper.make_tensor_value_info("head", T.FLOAT, None)])
+    nodes = [models.node("Cast", ["user"], ["real"], to=T.BOOL),
+             models.node("Compress", ["user", "real"], ["kept"]),
+             models.node("Greater", ["flag", "zero"], ["which"]),
+             models.node("If", ["which"], ["first"], then_branch=branch, else_branch=branch),
+             models.node("Sum", ["x", "first", "ten"], ["y"])]
+    inputs = [("x", T.FLOAT, ["n"]), ("user", T.FLOAT, [2]), ("flag", T.INT64, [1])]
+    model = models.model(nodes, inputs, [("y", T.FLOAT, ["n"])], zero=[0], ten=np.float32([10]))
+    serve(shop, model, external=True)
+    assert "GatherND takes no empty list" in shop.error(IDS, {"user": [0, 0], "flag": [1]}, x=IDS)
+    assert shop.scores(IDS, {"user": [0, 2], "flag": [1]}, x=IDS) == {7: 19, 8: 20, 9: 21}
 
 
 def test_a_sample_warms_up_a_model_that_rejects_made_up_values(switch):

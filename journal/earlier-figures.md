@@ -545,3 +545,33 @@ Simulated, through three cuts and a region's loss, with a fiftieth of the traffi
 | a caller's links, to four regions | 32 | 32 |
 
 Cores are the real time of the node's code, on a busy machine, plus the simulator's charge for its sockets.
+
+## Random faults, at 0.2.0
+
+    tariff lab simulate scenarios/fleets --seeds 70001..71000 --no-scoring
+
+In those 1,000 simulated runs, no response was late or lost, no change was lost, no version fell and no second passed 1.05 of a budget.
+Of 58.9 million requests, 1.6 million were refused: 53% of them with no way to a host, and 44% under stalls or squeezes.
+**95 runs fail the checker**, some by several [rules](../src/lab/check/README.md#promises):
+
+| broken rule | runs |
+| --- | --- |
+| `refused_by_worst_fault` | 56 |
+| `refused_without_cause` | 32 |
+| `refused_by_worst_loss` | 12 |
+| `refused_by_worst_pressure` | 8 |
+| `optional_share_while_refusing` | 8 |
+| `hard_limit_falsely_named` | 6 |
+| `refused_in_brief_overload` | 3 |
+| `goodput` | 2 |
+| `spend_peak_over_10s`: 1.014 in seed 70991, where the limit is 1.01 | 1 |
+
+The journal sorts such refusals [by cause](causes-of-refusals.md). This command plays the same faults on release 0.1.0 too, with free processors and one checker:
+
+    tools/compare-seeds 60001 61000 --old PROGRAM
+
+| 1,000 seeds, 59 million requests | 0.2.0 | 0.1.0 |
+| --- | --- | --- |
+| refusals outside overload and outage | 43,153 | 28,313 |
+| seeds that break a rule about refusals | 55 | 57 |
+| wrong, late or lost results | none | none |

@@ -94,3 +94,33 @@ None has a late or lost response, a lost change, a fallen version or an overspen
 | More refusals than stalls or a squeeze excuse. In 087 a host also refuses baselines that it had room for. | 059, 087, 115, 135, 171, 239 |
 | The fleet with a deadline of 60 ms. One request of 093 gets `RANKER_FAILED`, though no ranker failed. | 021, 029, 037, 053, 093, 133, 141, 157, 173, 189, 213, 229, 253 |
 | Up to a few hundred refusals in other fleets. In 067 it is one false `RANKER_FAILED`. | 067, 191, 192, 220, 225, 236, 299 |
+
+## Attempts to mend the request path
+
+At 49ea04f4, 29 of those 35 seeds still fail, and so do 30 of 850000..850199. We followed refused requests of 12 seeds, message by message. Seeds below are of 847000..847299.
+
+| what the messages show | seeds |
+| --- | --- |
+| Room is 45 ms away under a deadline of 60. A host gets 7.5 ms, so a stall of about 4 ms at the gateway, the matcher or the host refuses the request. | 029, 157 |
+| Room is 50 ms away. A host gets 2 to 3 ms, and refuses at once. | 021, 213 |
+| The only near gateway is ejected for 9 ms. Requests of that moment go 50 ms away, and stay there when it returns. | 053 |
+| Under a cap, a host whose matcher has been gone for 2 s still offers its last allowance to a new one. It then holds that one's work until the deadline. In 191 and 254, hosts also hold work until then. | 192 |
+| After a spell of stalls, the library resends only after 130 ms or more. The host then keeps a quarter of the rest as its margin. | 220 |
+| First attempts go to a far, squeezed region with less time than its queues take. | 225 |
+| Under a cap, up to five hosts with small subleases refuse a request in turn. | 037 |
+| Three hosts that have just resumed count as one request's casualties. | 067 |
+
+We tried nine changes, on failing seeds only. Each figure is one run, so a small difference may be chance. **None is in the product, since none has been through the fault tests or judged on new seeds.**
+
+| change | result |
+| --- | --- |
+| Together: a host gives its allowance up soon after its matcher's link closes; a request on a tight way is resent when a nearer router returns; the library ranks a way with under a patience to spare last. | 27 of the 29 still fail. Refusals without cause fall from 153 to 0 in 192, from 26 to 0 in 191, and from 5 to 1 in 053. The third does nothing for 021 or 213. |
+| Those, and the library sends a request to two gateways if its way leaves under two patiences. | Refusals without cause fall from 46 to 13 in 157, from 66 to 37 in 253, and from 12 to 6 in 029. None of five seeds passes. We think that is because the copies share a matcher. |
+| The first three, and a host between matchers bounces work, and keeps no margin for a copy. | 220 passes. Refusals without cause fall from 349 to 145 in 119. The worst fault refuses 229 for 141 in 192, and 19 for 10 in 141. |
+| The first three, and no hop copies a queued request while it lags by over a patience. | No gain: 36,599 refusals under pressure for 35,767, on nine seeds. |
+| The first three, and a first attempt avoids a region with more pressure than its own, and lag abroad counts threefold against a request's time. | 133 and 141 pass, of seven seeds. 133 refuses 763 for 2,417, but 087 refuses 6,639 for 5,067. |
+
+The first two changes and the last row are worth finishing. Even so, they would pass only about four of the 29.
+
+At 4a57a536, which has none of them, [40 of 861000..861299 fail](../docs/results.md#random-faults). We did not trace those.
+Ten are of `short_deadline`, nine of `two_wide_regions` and six of `many_cells`. Only 861019 still refuses without excuse at the end.

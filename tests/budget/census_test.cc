@@ -134,6 +134,26 @@ void RunSpell(Random& random, Region& region, int& missed) {
   region.Run(1s);
 }
 
+// The restored census still counts a host that had been killed, beside its successor.
+TEST(Census, ARestoreThatNoHostOutlivedDoubtsNoneThatHadBeenReplaced) {
+  wire::Census stored;
+  stored.set_version(9);
+  for (const char* name : {"a", "b"}) stored.add_matchers()->set_name(name);
+  stored.set_most_matchers(2);
+  stored.set_lanes(2);
+  stored.set_most_lanes(1);
+  const Census::Basis basis{.change = Version{9}, .restore = Version{9}, .doubted_lanes = 2};
+  Attendance attendance;
+  attendance.hosts.push_back({.process = 7, .lanes = 1, .first_version = Version{9}});
+  attendance.matchers.push_back({"a", kHeard, Version{9}});
+  Census census(Time(), stored);
+  census.Take(Time(), basis, attendance);
+  EXPECT_EQ(census.DoubtedLanes(), 1) << "it may be cut off with the other matcher";
+  attendance.matchers.push_back({"b", kHeard, Version{9}});
+  census.Take(Time(), basis, attendance);
+  EXPECT_EQ(census.DoubtedLanes(), 0);
+}
+
 TEST(Census, NeverCountsLessThanSilentHostsCanSpendThroughFirstCutsAndRestartsOfAllCoordinators) {
   int missed = 0;
   for (uint64_t seed = 0; seed < 300; ++seed) {

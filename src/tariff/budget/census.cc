@@ -133,17 +133,19 @@ uint64_t Census::UnconfirmedLanes() const {
 double Census::DoubtedLanes() const {
   if (!basis_.doubted_lanes) return 0;
   if (!heard()) return HUGE_VAL;
+  // Any beyond these had been replaced before the restore, and can spend only beside a silent matcher.
+  const uint64_t unreplaced = std::max(most_lanes_, basis_.expected_lanes);
   // Where no host has outlived the restore, new ones are taken for the old ones, restarted.
-  if (first_joined_ >= basis_.restore)
-    return static_cast<double>(Excess(*basis_.doubted_lanes, heard_lanes_));
+  if (first_joined_ >= basis_.restore) {
+    const uint64_t lanes = *basis_.doubted_lanes;
+    return static_cast<double>(Excess(MissesMatchers() ? lanes : std::min(lanes, unreplaced), heard_lanes_));
+  }
   // Any number of hosts may have joined a silent matcher since the backup.
   if (MissesMatchers()) return HUGE_VAL;
   uint64_t survivors = 0;
   for (const auto& [process, host] : hosts_)
     survivors += host.heard && host.joined < basis_.restore ? host.lanes : 0;
-  // Any other silent ones had been replaced before the restore.
-  return static_cast<double>(
-      std::min(SilentLanes(), Excess(std::max(most_lanes_, basis_.expected_lanes), survivors)));
+  return static_cast<double>(std::min(SilentLanes(), Excess(unreplaced, survivors)));
 }
 
 Census::News Census::Update(Version next, wire::Census& row) const {

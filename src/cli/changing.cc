@@ -147,6 +147,11 @@ absl::Status SetCondition(const Operator& fleet, const wire::State& current, con
   return absl::OkStatus();
 }
 
+// Whether it restates settings as the command read them, and so would undo any that have changed since.
+bool CopiesSettings(const wire::ChangeRequest& request) {
+  return (request.rollback() && !request.has_move_stage()) || request.stage().change().has_disabled();
+}
+
 // One command's change. All its attempts have one id.
 class Submission {
  public:
@@ -174,7 +179,7 @@ class Submission {
   // A later attempt means what the first did. It takes up no other file, model or rollout, and undoes no
   // other change.
   absl::StatusOr<wire::ChangeRequest> Intent(const wire::State& current) {
-    if (first_ && (!first_->rollback() || first_->has_move_stage())) return *first_;
+    if (first_ && !CopiesSettings(*first_)) return *first_;
     absl::StatusOr<wire::ChangeRequest> request = make_(fleet_, current);
     if (!request.ok()) return request;
     if (!first_) first_ = *request;

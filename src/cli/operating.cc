@@ -13,15 +13,6 @@
 #include "tariff/node/flags.h"
 
 namespace tariff::cli {
-namespace {
-
-struct FleetFlags {
-  std::vector<std::string> coordinators;
-  std::string certs;
-  std::string name;
-  std::string bind;
-  double timeout_s = 10;
-};
 
 absl::StatusOr<Operator> Connect(const FleetFlags& flags) {
   if (flags.coordinators.empty())
@@ -41,8 +32,6 @@ absl::StatusOr<Operator> Connect(const FleetFlags& flags) {
                    .bind = flags.bind,
                    .timeout = FromSeconds(flags.timeout_s)});
 }
-
-}  // namespace
 
 Printer AddJsonFlag(CLI::App& command) {
   const CLI::Option* json = command.add_flag("--json")->description("Print one line of JSON");

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "tariff/node/operator.h"
 
@@ -14,6 +15,16 @@ namespace tariff::cli {
 // Adds --json. The result prints `message` if that was given, and otherwise `text`.
 using Printer = std::function<void(const google::protobuf::Message& message, const std::string& text)>;
 Printer AddJsonFlag(CLI::App& command);
+
+struct FleetFlags {
+  std::vector<std::string> coordinators;
+  std::string certs;
+  std::string name;
+  std::string bind;
+  double timeout_s = 10;
+};
+
+absl::StatusOr<Operator> Connect(const FleetFlags& flags);
 
 // Adds the flags that say how to reach the coordinators. The result may be called once they are parsed.
 using Connector = std::function<absl::StatusOr<Operator>()>;

@@ -8,6 +8,7 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_format.h"
 #include "cli/commands.h"
+#include "cli/operating.h"
 #include "tariff/net/log.h"
 #include "tariff/net/probe_pages.h"
 #include "tariff/node/flags.h"
@@ -26,6 +27,7 @@ struct Flags {
   std::string log_level = "info";
   std::string file;
   std::string probes;
+  FleetFlags fleet{.timeout_s = 2};
   uint64_t above = 0;
   bool accept_loss = false;
   bool json = false;
@@ -144,6 +146,18 @@ absl::Status Print(const Flags& flags, const std::string& done, const absl::Stat
   return absl::OkStatus();
 }
 
+// Only coordinators can tell that the store has lost versions. A backup must also work when none answers.
+absl::StatusOr<Version> Backup(Flags& flags) {
+  flags.fleet.certs = flags.access.certs;
+  if (const absl::StatusOr<Operator> fleet = Connect(flags.fleet); fleet.ok()) {
+    if (const auto status = fleet->Status(); status.ok() && status->store_behind()) {
+      return absl::UnavailableError(
+          "the store has lost versions, which a backup would lack; `tariff status` says what that waits for");
+    }
+  }
+  return store::Backup(flags.access, flags.file);
+}
+
 }  // namespace
 
 void AddStore(CLI::App& app) {
@@ -157,7 +171,14 @@ void AddStore(CLI::App& app) {
 
   CLI::App& backup = AddCommand(family, "backup", "Save the newest version and the history", *flags);
   backup.add_option("file", flags->file, "The file to write")->required();
-  OnRun(backup, [flags] { return Print(*flags, "saved", store::Backup(flags->access, flags->file)); });
+  AddAddresses(backup, "--coordinators", flags->fleet.coordinators,
+               "Asked whether the store has lost versions")
+      ->envname("TARIFF_COORDINATORS")
+      ->allow_extra_args(false);
+  backup.add_option("--as", flags->fleet.name, "Ask them with operator-NAME.crt")
+      ->envname("TARIFF_OPERATOR")
+      ->type_name("NAME");
+  OnRun(backup, [flags] { return Print(*flags, "saved", Backup(*flags)); });
 
   CLI::App& restore = AddCommand(family, "restore", "Fill a store of empty members from a backup", *flags);
   restore.add_option("file", flags->file, "The backup")->required();

@@ -211,6 +211,15 @@ TEST_F(Commands, AProductsUndoOfAFreezeLeavesItsStagedChange) {
   EXPECT_TRUE(policy().rollout().has_candidate());
 }
 
+TEST_F(Commands, AProductsUndoDoesNotUndoHalfOfAStagedDeadline) {
+  const double deadline_ms = policy().deadline_ms();
+  Must(Staging([](wire::Policy& file) { Widen(file), file.set_deadline_ms(60); }));
+  PlannerMoves(Rollout::PROMOTED);
+  EXPECT_THAT(std::string(Undo("default").message()), HasSubstr("without --product"));
+  ASSERT_EQ(Undo(), absl::OkStatus());
+  EXPECT_EQ(policy().deadline_ms(), deadline_ms);
+}
+
 TEST_F(Commands, AProductComesBackWithItsWeightItsShareAndItsSpeeds) {
   AddAds();
   wire::Policy whole = policy();

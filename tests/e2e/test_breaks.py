@@ -8,6 +8,7 @@ import pytest
 
 from by_hand import ByHand
 from harness import ROOT, TARIFF, wait_for
+from known_bug import known_bug, promise
 
 POLICY = ROOT / "tests/net/policy.toml"
 
@@ -21,14 +22,61 @@ def control(tmp_path):
         yield fleet
 
 
+def restore(control, file):
+    control.stop("store")
+    shutil.rmtree(control.folder / "store")
+    control.start_store()
+    wait_for(lambda: control.run("store", "restore", file).returncode == 0)
+
+
+def test_a_backup_spares_a_file_with_changes_that_a_restore_gave_up(control):
+    earlier, later = control.folder / "earlier.db", control.folder / "later.db"
+    for share, file in ((0.8, earlier), (0.2, later)):
+        control.tariff("budget", share)
+        control.tariff("store", "backup", file)
+    saved = later.read_bytes()
+    restore(control, earlier)
+    control.tariff("budget", 0.5, "--timeout", 60)
+    assert "a restore may have given up" in control.run("store", "backup", later).stderr
+    assert later.read_bytes() == saved
+    control.tariff("store", "backup", earlier)
+
+
+@pytest.fixture
+def behind(control):
+    """The store has an old disk, and the coordinator hears too few others to refill it."""
+    folder = ["--data", control.folder / "kept"]
+    control.stop("store", "coordinator")
+    shutil.copytree(control.folder / "store", control.folder / "old", ignore=shutil.ignore_patterns("*.sock"))
+    control.start_store()
+    control.start_coordinator(*folder)
+    control.tariff("budget", 0.5, "--timeout", 60)
+    control.stop("store", "coordinator")
+    shutil.rmtree(control.folder / "store")
+    (control.folder / "old").rename(control.folder / "store")
+    control.start_store()
+    place = ["--name", control.folder.name, "--region", "local", "--listen", control.coordinator]
+    peers = ["--peers", f"{control.ip}:7421,{control.ip}:7422"]
+    control.start("coordinator", "coordinator", *place, "--store", control.store, *folder, *peers)
+    wait_for(lambda: "lost versions" in control.run("policy", "show", "--timeout", 1).stderr)
+    return control
+
+
+def test_no_backup_is_taken_of_a_store_that_is_behind(behind):
+    wait_for(lambda: "a backup would lack" in behind.run("store", "backup", behind.folder / "b.db").stderr)
+
+
+@known_bug("the store does not know that it is behind")
+def test_nor_is_one_taken_without_an_operators_key(behind):
+    (behind.certs / "operator.key").unlink()
+    promise(behind.run("store", "backup", behind.folder / "b.db").returncode != 0, "it lacks the cut")
+
+
 def test_a_rollback_after_a_restore_undoes_the_last_change(control):
     control.tariff("budget", 0.8)
     control.tariff("budget", 0.2)
     control.tariff("store", "backup", control.folder / "backup.db")
-    control.stop("store")
-    shutil.rmtree(control.folder / "store")
-    control.start_store()
-    wait_for(lambda: control.run("store", "restore", control.folder / "backup.db").returncode == 0)
+    restore(control, control.folder / "backup.db")
     control.tariff("policy", "rollback", "--timeout", 60)
     assert "fleet_budget = 0.8" in control.tariff("policy", "show")
 

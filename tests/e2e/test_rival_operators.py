@@ -1,5 +1,6 @@
 """Operators who give commands at the same moment."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_for
@@ -31,3 +32,17 @@ def test_each_of_many_commands_is_stored_once(fleet):
     assert [result.stderr for result in results if result.returncode] == []
     reasons = [entry["change"]["reason"] for entry in ask(fleet, "policy", "history")["entries"]]
     assert sorted(filter(None, reasons)) == names
+
+
+def test_a_trial_does_not_enable_a_scorer_that_is_disabled_meanwhile(fleet):
+    shown = re.sub(r"(?m)^disabled = .*$", "", fleet.tariff("policy", "show").stdout)
+    one, both = fleet.folder / "one.toml", fleet.folder / "both.toml"
+    one.write_text('disabled = ["large"]\n' + shown)
+    both.write_text('disabled = ["medium", "large"]\n' + shown)
+    for _ in range(10):
+        fleet.tariff("policy", "apply", one, "--force", "--timeout", 100)
+        trial = ("stage", "try", "--depth", "800_large", "--max-refusals", 1)
+        applied, tried = at_once(fleet, [("policy", "apply", both, "--force"), trial])
+        assert tried.returncode == 0, tried.stderr
+        fleet.tariff("stage", "promote", "--all", "--timeout", 100)
+        assert ('disabled = ["medium"]' in fleet.tariff("policy", "show").stdout) == (applied.returncode == 0)

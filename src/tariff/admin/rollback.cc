@@ -224,6 +224,13 @@ absl::StatusOr<Request> MakeUndo(const HistoryReader& read, const wire::State& c
   Entry target = step->before;
   if (const std::optional<Policy::Product> staged = StagedBy(*step, current.policy()))
     return AsRollback(MakeMove(*staged, wire::Rollout::ABORTED), target);
+  if (const wire::Rollout made = RolloutOf(step->after.policy(), product);
+      !product.empty() && made.has_fleet_deadline_ms() &&
+      step->before.policy().deadline_ms() != step->after.policy().deadline_ms()) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("the last change is ", NameChange(step->after.change()),
+                     ", and it also set the fleet's deadline; roll it back without --product"));
+  }
   Policy today = AsStated(current.policy());
   Policy& policy = *target.mutable_policy() = Without(*step, today);
   AdvancePowerCaps(time, today);

@@ -11,6 +11,7 @@
 #include "tariff/disk/files.h"
 #include "tariff/net/loop.h"
 #include "tariff/policy/lineage.h"
+#include "tariff/policy/succession.h"
 #include "tariff/store/guard/desk.h"
 #include "tariff/store/guard/seed.h"
 #include "tariff/store/schema.h"
@@ -66,7 +67,8 @@ absl::Status CheckReplaces(const std::string& database, const std::filesystem::p
   const Holdings saved = TakeStock(saved_keys);
   if (saved.version() == 0 && (!IsWhole(*bytes) || saved.harm() != Holdings::NONE))
     return refuse(" is damaged, or is not a backup; move it away");
-  const wire::State store = OutlineOf(ReadKeyspace(database).values[kStateKey]).value_or(wire::State());
+  Keyspace store_keys = ReadKeyspace(database);
+  const wire::State store = OutlineOf(store_keys.values[kStateKey]).value_or(wire::State());
   const std::string holds = absl::StrCat(" holds version ", saved.version());
   if (saved.fleet() != 0 && store.fleet() != 0 && saved.fleet() != store.fleet())
     return refuse(holds, " of another fleet; restore it");
@@ -76,6 +78,14 @@ absl::Status CheckReplaces(const std::string& database, const std::filesystem::p
   const absl::StatusOr<wire::State> newest = OutlineOf(saved_keys.values[kStateKey]);
   if (newest.ok() && SurelyLacks(store, TipOf(*newest)))
     return refuse(holds, ", with a change that the store has lost; restore it");
+  // The file may be the only way back from a mistaken restore.
+  const auto is_its_last_change = [&](const auto& stored) {
+    return NumberIn(stored.first, kHistoryPrefix) == newest->change().version();
+  };
+  if (newest.ok() && (IsBareRestore(store) || TipOf(store).restore() != TipOf(*newest).restore()) &&
+      std::ranges::any_of(saved_keys.values, is_its_last_change) &&
+      std::ranges::none_of(store_keys.values, is_its_last_change))
+    return refuse(holds, ", with a change that a restore may have given up; move it away");
   return absl::OkStatus();
 }
 

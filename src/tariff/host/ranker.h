@@ -102,7 +102,7 @@ class Ranker {
  public:
   virtual ~Ranker() = default;
 
-  // The names of the scorers that it has; empty for all. Depths that need others go to other hosts.
+  // The names of its scorers; empty for all of the host's product. Depths that need others go to other hosts.
   virtual std::vector<std::string> Scorers() const = 0;
   // The host asks for the scorers again within a tenth of a second of a change in this number.
   virtual uint64_t Revision() const noexcept { return 0; }

@@ -16,3 +16,6 @@ These lost on paper:
 | A host that finds no vow of its own waits 5 s. | It closes the rest too, but every new or moved host would start 5 s later, with or without `--matchers`. |
 | A host that finds no remembered version goes by vows, as before. | New flags mean a new pod, so it would mend nothing under Kubernetes. |
 | Coordinators remember each host's contacts. | They may restart, and do in one of the tests. |
+
+A review then found that unnamed hosts of one machine share the file, so that a lagging one lowered it. It now keeps the highest version.
+Two writes at the same instant can still lower it. A lock lost, since a paused host that held it would stop the others.

@@ -64,6 +64,8 @@ TEST_F(SessionFiles, AreNotReadFromAFolderThatOthersCanWrite) {
 TEST_F(SessionFiles, AVersionGoesToTheSameHostOfTheSameFleetWhateverItsContacts) {
   HostConfig host{"east", "gen2", 0};
   OpenVersionFile(folder_, host)->Store(/*fleet=*/1, Version{7});
+  // A namesake on the same machine lags.
+  OpenVersionFile(folder_, host)->Store(1, Version{5});
   host.matchers = {"other:7100"};
   EXPECT_EQ(OpenVersionFile(folder_, host)->Load(1), Version{7});
   EXPECT_EQ(OpenVersionFile(folder_, host)->Load(2), std::nullopt);

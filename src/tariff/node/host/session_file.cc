@@ -155,6 +155,8 @@ class VersionFile final : public VersionMemory {
   }
 
   void Store(uint64_t fleet, Version version) override {
+    // Unnamed hosts of one machine share the file, and one that lags must not lower it.
+    version = std::max(version, Load(fleet).value_or(Version{}));
     mkdir(folder_.c_str(), S_IRWXU);
     if (IsPrivate(folder_)) {
       if (ReplaceFile(PathOf(fleet), absl::StrCat(Number(version))).ok()) return;

@@ -1,5 +1,6 @@
 // No baseline is refused while hosts that a gateway could reach are idle.
 #include "failures/reshaping.h"
+#include "tariff/mesh/mesh_role.h"
 
 namespace tariff::lab {
 namespace {
@@ -32,6 +33,32 @@ TEST(IdleHosts, AGatewayWithAllTheCallersUsesTheOtherGatewaysCells) {
   trial.run().Finish();
   EXPECT_EQ(trial.Unanswered(2s, 4s), 0);
   EXPECT_EQ(trial.Unanswered(5s), 0);
+}
+
+// The extra beats stand in for the probes that overloaded hosts set off. A standby would pass plans on too.
+TEST(IdleHosts, GetPlansThoughTheirLinksAreNeverQuiet) {
+  Trial trial(Script(12s, R"(
+      products.feed = { salt = 1 }
+      products.idle = { salt = 2 }
+      surfaces.home = { product = "feed", share = 1, value_median = 1, value_sigma = 0.9 }
+      classes.busy = { lanes = 1, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["feed"] }
+      classes.idle = { lanes = 1, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["idle"] }
+      regions.east = { hosts = { busy = 3, idle = 2 }, rate = [[2, 20], [12, 700]] })"));
+  trial.run().RunUntil(2s);
+  const NodeId matcher = trial.WorkingMatcher();
+  for (const NodeId other : trial.run().fleet().layout().Find(Kind::kMatcher)) {
+    if (other != matcher) trial.engine().Kill(other);
+  }
+  auto& role = dynamic_cast<MeshRole&>(*trial.run().fleet().role(matcher));
+  while (trial.run().now() < 11s) {
+    trial.run().RunUntil(trial.run().now() + 100ms);
+    for (Peer* host : role.peers()) {
+      if (!host->Is(wire::Hello::HOST)) continue;
+      role.SendBeat(trial.engine().machine(matcher).ToLocal(trial.engine().now()), *host, /*urgent=*/true);
+    }
+    const wire::FleetStatus status = trial.Status();
+    for (const auto& laggard : status.laggards()) ASSERT_TRUE(laggard.silent()) << laggard.name();
+  }
 }
 
 TEST(IdleHosts, DrainingAllOfAGatewaysCellsRefusesNothing) {

@@ -130,9 +130,10 @@ void MeshRole::SweepLink(Time now, Peer& peer) {
   if (self_.kind() == wire::Hello::HOST) {
     if (quiet > kHostBeatPeriod + kBeatPeriod / 2) SendBeat(now, peer);
   } else if (peer.Is(wire::Hello::HOST)) {
-    if (quiet <= kHostBeatPeriod - kBeatPeriod / 2) return;
-    Offer(peer);
-    SendBeat(now, peer);
+    const bool due = quiet > kHostBeatPeriod - kBeatPeriod / 2;
+    // Other beats, such as probes, can keep this one from ever being due.
+    if (due || now > peer.skipped_at + kHostBeatPeriod) Offer(peer);
+    if (due) SendBeat(now, peer);
   } else {
     const Duration wish =
         peer.beat.period_ms() > 0 ? std::min(WishedPeriod(now, peer), kLongestPeriod) : kBeatPeriod;

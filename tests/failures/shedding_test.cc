@@ -63,10 +63,33 @@ double RefusedOfTheMostValuable(const std::string& settings) {
 
 TEST(Shedding, AtTheHardLimitTheMostValuableAreServed) { EXPECT_LT(RefusedOfTheMostValuable(""), 0.01); }
 
-TEST(KnownBug, AtTheHardLimitSomeOfTheMostValuableAreRefusedUnderAShortDeadline) {
-  const double most = RefusedOfTheMostValuable("deadline_ms = 80\n");
-  EXPECT_LT(most, 0.08);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(most, 0.01), "most");
+TEST(Shedding, AtTheHardLimitTheMostValuableAreServedUnderAShortDeadline) {
+  EXPECT_LT(RefusedOfTheMostValuable("deadline_ms = 80\n"), 0.01);
+}
+
+// The cap fits 860 baselines a second, and a host could spend a second's allowance in less than half of it.
+TEST(Shedding, UnderACapTheMostValuableAreServed) {
+  for (const auto& [deadline_ms, most] : {std::pair(180, 0.01), std::pair(50, 0.04)}) {
+    Trial trial(Script(
+        8s, absl::StrCat(
+                "deadline_ms = ", deadline_ms,
+                "\nregions.east = { hosts = { gen2 = 6 }, budget = 0.42, rate = [[2, 100], [2.1, 1500]] }")));
+    trial.FinishAndCheck();
+    const std::vector rows = Between(trial, 4s, 8s);
+    EXPECT_LT(RefusedByQuartile(rows)[3], most) << deadline_ms;
+    EXPECT_LT(ShareOf(rows, Refused), 0.46) << deadline_ms;
+  }
+}
+
+// The most valuable quarter alone needs 0.85 of the cap.
+TEST(KnownBug, ASevereOverloadOfASmallCapRefusesSomeOfTheMostValuable) {
+  Trial trial(Script(8s, R"(
+      deadline_ms = 50
+      regions.east = { hosts = { gen2 = 6 }, budget = 0.2, rate = [[2, 50], [2.1, 1400]] })"));
+  trial.run().Finish();
+  const double of_the_best = RefusedByQuartile(Between(trial, 4s, 8s))[3];
+  EXPECT_LT(of_the_best, 0.3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(of_the_best, 0.01), "of_the_best");
 }
 
 TEST(Shedding, UnderALongDeadlineTheLeastWorthIsStillRefusedFirst) {

@@ -45,7 +45,9 @@ bool HostView::FitsBaseline(Time now, Compute cost, Duration time_left) const {
 
 void HostView::Charge(Time now, Compute cost, Compute baseline_cost) {
   free_at = std::max(free_at, now) + FromMillis(cost.amount / rate);
-  baselines_done_at = std::max(baselines_done_at, now) + FromMillis(baseline_cost.amount / rate);
+  const Duration baseline = FromMillis(baseline_cost.amount / rate);
+  baselines_done_at = std::max(baselines_done_at, now) + baseline;
+  baselines_paid_at = std::max(baselines_paid_at, now) + baseline;
 }
 
 void HostView::NoteUnread(Time now, size_t requests) {

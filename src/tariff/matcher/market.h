@@ -19,6 +19,8 @@ struct HostView {
   // When its planned work, and its baselines alone, will be done at the pace of its allowance.
   Time free_at = kLongAgo;
   Time baselines_done_at = kLongAgo;
+  // The same for its baselines, if it first made up for having run ahead. See MeterLead.
+  Time baselines_paid_at = kLongAgo;
   // Until then, one more baseline would cut its planned work.
   Time tight_until = kLongAgo;
   // Lane time that it may spend in each unit of time: its allowance times its lanes.
@@ -49,7 +51,13 @@ struct HostView {
   void NoteUnread(Time now, size_t requests);
   float BacklogMs(Time now) const { return Millis(std::max(free_at - now, Duration::zero())); }
   float BaselineWaitMs(Time now) const { return Millis(std::max(baselines_done_at - now, Duration::zero())); }
+  float PacedWaitMs(Time now) const { return std::max(Millis(baselines_paid_at - now), BaselineWaitMs(now)); }
 };
+
+// BaselineWaitMs or PacedWaitMs. The first is what a baseline meets if the host's meter does not stop it.
+// Hosts that stay at their limit must be fed by the second, or they run in bursts and refuse everyone in
+// between.
+using Wait = float (HostView::*)(Time now) const;
 
 // A matcher's hosts of one class that have the same inventory. A pool keeps its index while it has hosts, and
 // so does a host within it. A place that has been given up has no rate.

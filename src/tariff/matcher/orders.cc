@@ -155,7 +155,11 @@ std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::sp
       std::max(Queues::kShortest * Millis(dispatcher_.deadline()),
                dispatcher_.IsShort(order) ? Queues::kLongest * Millis(queues_.Deadline(product)) : 0);
   const auto soonest = [&]() -> std::optional<Trader::Trade> {
-    const std::optional<Match> match = MatchSoonest(now, pools, product, work, time_left, longest_wait_ms);
+    // A short request cannot afford a longer queue for the sake of an even pace.
+    const bool paced = !dispatcher_.IsShort(order) && queues_.Full(now, product);
+    const Wait by = paced ? &HostView::PacedWaitMs : &HostView::BaselineWaitMs;
+    const std::optional<Match> match =
+        MatchSoonest(now, pools, product, work, time_left, longest_wait_ms, by);
     if (!match) return std::nullopt;
     return Trader::Trade{*match};
   };

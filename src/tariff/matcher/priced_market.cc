@@ -186,8 +186,11 @@ void PricedMarket::Ask(Time now, const PoolView& pool, const Stock& stock, int o
 void PricedMarket::JoinShortestQueue(Time now, std::span<const PoolView> pools, const ProductView& product,
                                      const wire::Work& work, Duration time_left, Bargain& best) {
   const PoolView& pool = pools[best.match.pool];
-  if (pool.hosts[best.match.host].BaselineWaitMs(now) <= Queues::kShortest * Millis(pool.deadline)) return;
-  const std::optional<Match> soonest = MatchSoonest(now, pools, product, work, time_left, 0);
+  const HostView& host = pool.hosts[best.match.host];
+  const float wait_ms = host.overdrawn ? host.PacedWaitMs(now) : host.BaselineWaitMs(now);
+  if (wait_ms <= Queues::kShortest * Millis(pool.deadline)) return;
+  const std::optional<Match> soonest =
+      MatchSoonest(now, pools, product, work, time_left, 0, &HostView::PacedWaitMs);
   if (!soonest) return;
   const Stock& stock = *product.On(soonest->pool);
   stock.Costs(product.catalog(), work, costs_);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "tariff/economy/meter.h"
 #include "tariff/policy/reach.h"
 
 namespace tariff {
@@ -14,6 +15,9 @@ constexpr float kFewTurnedAway = 0.035F;
 constexpr float kStep = 1.F / 256;
 // What a request needs besides its wait: its caller's slack, the hops and its own baseline.
 constexpr float kBesidesWaitingMs = 16;
+// In a full queue, hosts may run ahead for a request by its rank to this power, as a share of their longest
+// lead. They stop for as long a window later, so only the best tenth or so is worth much of it.
+constexpr float kLeadExponent = 12;
 
 // The shares of a queue's deadline leave enough for that unless the deadline is short. A queue that grew any
 // longer would lose the most valuable requests too.
@@ -33,12 +37,12 @@ int Queues::Usable(int pool) const {
   return static_cast<int>(std::ranges::count_if(pools_.views()[pool].hosts, &HostView::usable));
 }
 
-Duration Queues::ShortestWait(Time now, int pool) const {
-  Time soonest = now + std::max(kWindow, deadline_);
+float Queues::ShortestWaitMs(Time now, int pool, Wait wait) const {
+  float shortest = Millis(std::max(kWindow, deadline_));
   for (const HostView& host : pools_.views()[pool].hosts) {
-    if (host.usable) soonest = std::min(soonest, host.baselines_done_at);
+    if (host.usable) shortest = std::min(shortest, (host.*wait)(now));
   }
-  return std::max(soonest - now, Duration::zero());
+  return shortest;
 }
 
 void Queues::Survey() {
@@ -61,7 +65,7 @@ bool Queues::Update(Time now, bool serving) {
           return host.usable && host.baselines_done_at < by && !(host.overdrawn && host.free_at > now);
         });
     all = all && crowded;
-    const Duration wait = crowded ? ShortestWait(now, pool) : Duration{};
+    const Duration wait = crowded ? FromMillis(ShortestWaitMs(now, pool)) : Duration{};
     const bool open = serving && (!crowded || Usable(pool) > 0);
     if (open == queue.open && crowded == queue.crowded && std::chrono::abs(wait - queue.wait) < patience / 2)
       continue;
@@ -108,7 +112,7 @@ Duration Queues::Deadline(const ProductView& product) const {
 
 void Queues::OnOverflow(Time now, const ProductView& product) {
   for (const Stock& stock : product.stocks) {
-    if (Millis(ShortestWait(now, stock.pool)) > kShortest * SpanMs(DeadlineOf(stock.pool)))
+    if (ShortestWaitMs(now, stock.pool) > kShortest * SpanMs(DeadlineOf(stock.pool)))
       queues_[stock.pool].full_until = now + kWindow;
   }
 }
@@ -148,7 +152,10 @@ bool Queues::Outbid(Time now, const ProductView& product, float value, Duration 
     const float rank = queue.ranks.Of(value);
     const float longest_ms =
         std::lerp(kShortest, kLongest, rank) * SpanMs(queue.deadline.For(rank, timeout, deadline_));
-    if (Millis(ShortestWait(now, stock.pool)) <= longest_ms || queue.deadline.Outlasts(timeout)) return false;
+    const float lead_ms = Millis(kLongestLead) * std::pow(rank, kLeadExponent);
+    const bool fits = ShortestWaitMs(now, stock.pool) <= longest_ms &&
+                      ShortestWaitMs(now, stock.pool, &HostView::PacedWaitMs) <= longest_ms + lead_ms;
+    if (fits || queue.deadline.Outlasts(timeout)) return false;
   }
   for (const Stock& stock : product.stocks) queues_[stock.pool].full_until = now + kWindow;
   return true;

@@ -72,7 +72,7 @@ class Queues {
 
   int Usable(int pool) const;
   // Of a baseline, on any usable host. At most a second, or the deadline.
-  Duration ShortestWait(Time now, int pool) const;
+  float ShortestWaitMs(Time now, int pool, Wait wait = &HostView::BaselineWaitMs) const;
   Duration DeadlineOf(int pool) const { return queues_[pool].deadline.Within(deadline_); }
 
   const Pools& pools_;

@@ -150,7 +150,8 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
   if (peer.version >= snapshot_->version()) member.up_to_date_at = now;
   const uint64_t spent_us = load.spent_us() - std::min(load.spent_us(), member.spent_us.value_or(UINT64_MAX));
   if (member.own) pools_[pool].spend.Add(spent_us);
-  busy_.Add(now, {static_cast<float>(spent_us) * 1e-3F});
+  const Compute spent{static_cast<float>(spent_us) * 1e-3F};
+  busy_.Add(now, spent);
   if (spent_us > 0) member.slowness.OnWork();
   member.spent_us = load.spent_us();
   market_.OnLoad(now, member.id, load, member.own ? spent_us : 0);
@@ -159,6 +160,7 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
 
   member.unread.OnRead(received);
   host.free_at = host.baselines_done_at = now + FromMillis(Sane(load.blocked_ms(), 1e3F));
+  host.baselines_paid_at = member.lead.OnSpend(now, spent, host.rate);
   host.tight_until = now + FromMillis(Sane(load.tight_ms(), 1e6F));
   host.overdrawn = load.overdrawn() > 0.5F;
   host.free_at +=

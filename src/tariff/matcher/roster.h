@@ -10,6 +10,7 @@
 #include "tariff/matcher/attendance.h"
 #include "tariff/matcher/busy_lanes.h"
 #include "tariff/matcher/crews.h"
+#include "tariff/matcher/meter_lead.h"
 #include "tariff/matcher/pools.h"
 #include "tariff/matcher/ranker_record.h"
 #include "tariff/matcher/speeds.h"
@@ -126,6 +127,7 @@ class Roster {
     Slowness slowness;
     RankerRecord ranker;
     std::optional<uint64_t> spent_us;
+    MeterLead lead;
     UnreadWork unread;
   };
   struct Pool {

@@ -6,7 +6,8 @@
 namespace tariff {
 
 std::optional<Match> MatchSoonest(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                  const wire::Work& work, Duration time_left, float longest_wait_ms) {
+                                  const wire::Work& work, Duration time_left, float longest_wait_ms,
+                                  Wait by) {
   std::optional<Match> best;
   float best_ms = 0;
   std::array<Compute, kMaxDepths> costs{};
@@ -20,9 +21,10 @@ std::optional<Match> MatchSoonest(Time now, std::span<const PoolView> pools, con
       const float wait_ms = host.BaselineWaitMs(now);
       const bool fits = wait_ms <= longest_wait_ms ? host.usable && run_ms <= Millis(time_left)
                                                    : host.FitsBaseline(now, costs[kBaseline], time_left);
-      if (!fits || (best && wait_ms + run_ms >= best_ms)) continue;
+      const float done_ms = (host.*by)(now) + run_ms;
+      if (!fits || (best && done_ms >= best_ms)) continue;
       best = Match{pool, index, kBaseline, cost, cost, Price{}, true};
-      best_ms = wait_ms + run_ms;
+      best_ms = done_ms;
     }
   }
   return best;

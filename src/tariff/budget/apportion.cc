@@ -100,9 +100,13 @@ std::vector<double> DivideAmong(double pool, std::span<const Giver::Bidder> bidd
     }
     parts = Divide(pool, claims);
   };
-  // Needs that do not fit get equal parts, or a flood at one matcher would shut out another's products.
-  if (need > pool && pool > 0)
-    raise([&](const auto& it) { return std::pair(1.0, std::min(need / pool, kHeadroom) * it.need); });
+  // A flood at one matcher must not shut out another's products. But the greater need may be the more valuable
+  // one, so only half of a short pool goes in equal parts.
+  if (need > pool && pool > 0) {
+    const double sure = pool / 2 / static_cast<double>(bidders.size());
+    const double headroom = std::min(need / pool, kHeadroom);
+    raise([&](const auto& it) { return std::pair(1.0, std::min(headroom * it.need, sure)); });
+  }
   raise([](const auto& it) { return std::pair(it.need, kFloorMargin * it.need); });
   raise([](const auto& it) { return std::pair(it.most, it.most); });
   return parts;

@@ -149,7 +149,9 @@ absl::Status Print(const Flags& flags, const std::string& done, const absl::Stat
 // Only coordinators can tell that the store has lost versions. A backup must also work when none answers.
 absl::StatusOr<Version> Backup(Flags& flags) {
   flags.fleet.certs = flags.access.certs;
-  if (const absl::StatusOr<Operator> fleet = Connect(flags.fleet); fleet.ok()) {
+  const absl::StatusOr<Operator> fleet = Connect(flags.fleet);
+  if (!fleet.ok() && !flags.fleet.name.empty() && !flags.fleet.coordinators.empty()) return fleet.status();
+  if (fleet.ok()) {
     if (const auto status = fleet->Status(); status.ok() && status->store_behind()) {
       return absl::UnavailableError(
           "the store has lost versions, which a backup would lack; `tariff status` says what that waits for");

@@ -144,7 +144,7 @@ TEST(Census, ARestoreThatNoHostOutlivedDoubtsNoneThatHadBeenReplaced) {
   stored.set_most_lanes(1);
   const Census::Basis basis{.change = Version{9}, .restore = Version{9}, .doubted_lanes = 2};
   Attendance attendance;
-  attendance.hosts.push_back({.process = 7, .lanes = 1, .first_version = Version{9}});
+  attendance.hosts.push_back({.process = 7, .first_version = Version{9}, .lanes = 1});
   attendance.matchers.push_back({"a", kHeard, Version{9}});
   Census census(Time(), stored);
   census.Take(Time(), basis, attendance);

@@ -107,10 +107,11 @@ void Fleet::Resume(const Nodes& nodes) {
     const Time now = Clock(id);
     if (node.kind == Kind::kCoordinator) node.coordinator = Coordinator{.planner_heard_at = now};
     if (node.kind == Kind::kHost) {
-      node.host = Host{Spender(1, random_.Next()), WindowMeter(now), membership::Attachment(id)};
-      Spender& spender = node.host->spender;
-      spender.Resume(now, node.memory);
-      node.host->meter = WindowMeter(std::max(now, spender.accrues_from()));
+      Spender resumed(1, random_.Next());
+      resumed.Resume(now, node.memory);
+      const Time opens_at = std::max(now, resumed.accrues_from());
+      node.host = Host{std::move(resumed), WindowMeter(opens_at), membership::Attachment(id)};
+      const Spender& spender = node.host->spender;
       node.host->attachment.Resume({spender.matcher(), !spender.heir().empty()});
       if (!spender.matcher().empty()) node.host->matcher = IdOf(spender.matcher());
     }

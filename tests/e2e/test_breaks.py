@@ -64,6 +64,7 @@ def behind(control):
 
 def test_no_backup_is_taken_of_a_store_that_is_behind(behind):
     wait_for(lambda: "a backup would lack" in behind.run("store", "backup", behind.folder / "b.db").stderr)
+    assert behind.run("store", "backup", behind.folder / "b.db", "--as", "nobody").returncode == 2
 
 
 @known_bug("the store does not know that it is behind")

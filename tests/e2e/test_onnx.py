@@ -230,6 +230,16 @@ def test_lists_are_whole_though_only_some_values_show_their_effect(switch, axes,
         assert fleet.scores(IDS, {"user": [10]}, x=[1, 2, 9]) == {7: 15, 8: 16, 9: 23}
 
 
+def test_a_history_is_not_repeated_to_try_the_other_layout(switch):
+    """The model counts on one list a run, and made-up ids add nothing."""
+    nodes = [models.node("Sub", ["seen", "five"], ["less"]), models.node("Relu", ["less"], ["above"]),
+             models.node("ReduceSum", ["above"], ["sum"]), models.node("Add", ["x", "sum"], ["y"])]
+    inputs = [("x", T.FLOAT, ["list", "item"]), ("seen", T.FLOAT, ["list", "length"])]
+    model = models.model(nodes, inputs, [("y", T.FLOAT, ["list", "item"])], five=np.float32(5))
+    fleet = switch(model, "listwise = true")
+    assert fleet.scores(IDS, {"seen": [10, 10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
+
+
 def that_rejects_zeros(nodes, inputs, output):
     """Its nodes make `own`, which a whole division of `x` by itself leaves as it is."""
     nodes += [models.node("Div", ["x", "x"], ["ones"]), models.node("Mul", ["own", "ones"], ["all"]),

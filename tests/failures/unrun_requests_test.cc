@@ -242,19 +242,33 @@ TEST(CheapRequests, TakeNoBudgetFromAnotherProductsBaselines) {
 }
 
 // The idle hosts make two shards, and each small pool keeps to one of them.
+constexpr const char* kTwoShards = R"(
+    fleet_budget = 0.028
+    cell_hosts = 32
+    products = { feed = { salt = 1 }, ads = { salt = 2 }, idle = { salt = 3 } }
+    classes.two = { lanes = 4, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["feed"] }
+    classes.one = { lanes = 4, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["ads"] }
+    classes.rest = { lanes = 4, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["idle"] }
+    regions.east.hosts = { one = 4, two = 4, rest = 24 })";
+
 TEST(CheapRequests, TakeNoBudgetFromAProductAtAnotherMatcher) {
-  Trial trial(Script(8s, R"(
-      fleet_budget = 0.028
-      cell_hosts = 32
-      products = { feed = { salt = 1 }, ads = { salt = 2 }, idle = { salt = 3 } }
+  Trial trial(Script(8s, absl::StrCat(kTwoShards, R"(
       surfaces.feed = { product = "feed", share = 0.06, value_median = 1, value_sigma = 0.9 }
       surfaces.flood = { product = "ads", share = 0.94, value_median = 0.001, value_sigma = 0.9 }
-      classes.two = { lanes = 4, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["feed"] }
-      classes.one = { lanes = 4, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["ads"] }
-      classes.rest = { lanes = 4, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["idle"] }
-      regions.east = { hosts = { one = 4, two = 4, rest = 24 }, rate = 5000 })"));
+      regions.east.rate = 5000)")));
   // Of 1,200.
   EXPECT_LT(RefusedBesideTheFlood(trial), 12);
+}
+
+// The planner divides by need, and not by value.
+TEST(KnownBugOfCheapRequests, AreServedWhileAnotherMatcherRefusesValuableOnes) {
+  Trial trial(Script(8s, absl::StrCat(kTwoShards, R"(
+      surfaces.feed = { product = "feed", share = 0.63, value_median = 1, value_sigma = 0.9 }
+      surfaces.flood = { product = "ads", share = 0.37, value_median = 0.001, value_sigma = 0.9 }
+      regions.east.rate = 1500)")));
+  // Of 3,780.
+  const int64_t refused = RefusedBesideTheFlood(trial);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(refused, 38), "refused");
 }
 
 // West's requests are worth more, and East's baselines take a third of the budget.

@@ -100,8 +100,8 @@ std::vector<double> DivideAmong(double pool, std::span<const Giver::Bidder> bidd
     }
     parts = Divide(pool, claims);
   };
-  // A flood at one matcher must not shut out another's products. But the greater need may be the more valuable
-  // one, so only half of a short pool goes in equal parts.
+  // A flood at one matcher must not shut out another's products. But the greater need may be the more
+  // valuable one, so only half of a short pool goes in equal parts.
   if (need > pool && pool > 0) {
     const double sure = pool / 2 / static_cast<double>(bidders.size());
     const double headroom = std::min(need / pool, kHeadroom);

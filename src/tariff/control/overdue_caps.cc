@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kMove = FromMillis(750);
 // Each new ceiling goes to every host, so one that follows demand moves only by this much.
 constexpr double kStep = 0.02;
+// A second, for each lane. A share that fits only the mean of a trickle is too thin for any one request.
+constexpr double kSpareBaselines = 4;
 
 void Append(double lanes, LaneTotals& totals) {
   totals.regions.push_back(lanes);
@@ -87,7 +89,9 @@ void OverdueCaps::Update(Time now, const wire::FleetTime& time, const Snapshot& 
   ceilings_ = CeilingsForOverdueCaps(time, policy, count.working);
   const std::vector<double> rates = demand.Rates();
   if (count.room <= 0) return;
-  const double baselines = budget::kHeadroom * std::reduce(rates.begin(), rates.end()) / count.room;
+  const double baselines =
+      (budget::kHeadroom * std::reduce(rates.begin(), rates.end()) + kSpareBaselines * count.heard.fleet) /
+      count.room;
   MakeUp(time, policy, count, kStep * std::ceil(baselines / kStep));
 }
 

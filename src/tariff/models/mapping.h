@@ -37,6 +37,8 @@ struct Feed {
   std::vector<int> widths;
   // The same for the mapping's rival, if that may be right.
   std::shared_ptr<const Feed> rival;
+  // The request itself speaks against the rival.
+  bool unrivalled = false;
 };
 
 // Some of one request's candidates, and where their scores go.

@@ -39,6 +39,15 @@ size_t MostDisputed(std::span<const Exact> ours, std::span<const Exact> theirs) 
   return most;
 }
 
+// A list of its own length, such as a history, is no feature of each item.
+bool RepeatsAList(const Feed& rival, const Feed& likelier) {
+  for (size_t index = 0; index < likelier.inputs.size(); ++index) {
+    const Input& once = *likelier.inputs[index];
+    if (!once.per_item && once.any_width && rival.inputs[index]->per_item) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 absl::Status RivalLayout::AddFeed(const v1::RankRequest& request, v1::Candidates& candidates,
@@ -46,6 +55,7 @@ absl::Status RivalLayout::AddFeed(const v1::RankRequest& request, v1::Candidates
   if (verdict_ == Verdict::kWrong) return absl::OkStatus();
   absl::StatusOr<Feed> own = mapping_.FindFeed(request, candidates);
   if (!own.ok()) return verdict_ == Verdict::kRight ? own.status() : absl::OkStatus();
+  feed.unrivalled = RepeatsAList(*own, feed);
   feed.rival = std::make_shared<const Feed>(*std::move(own));
   return absl::OkStatus();
 }
@@ -63,7 +73,8 @@ absl::Status RivalLayout::Score(const Mapping& likelier, const Rows& list, Time 
   const Feed* feed = list.feed->rival.get();
   if (verdict_ == Verdict::kRight) return ScoreList(mapping_, {feed, list.positions, list.scores}, due);
   absl::Status scored = ScoreList(likelier, list, due);
-  if (!scored.ok() || verdict_ == Verdict::kWrong || list.positions.size() == 1) return scored;
+  if (!scored.ok() || verdict_ == Verdict::kWrong || list.feed->unrivalled || list.positions.size() == 1)
+    return scored;
 
   const std::span<Exact> theirs(list.scores, list.positions.size());
   std::vector<Exact> ours(theirs.begin(), theirs.end());

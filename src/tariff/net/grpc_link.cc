@@ -260,7 +260,10 @@ class StreamCall final : public ServedCall {
     if (bytes < kLargeGrpcBytes) return true;
     const bool was_full = std::exchange(full_, !HasRoomFor(bytes));
     if (!full_) unread_.Cancel();
-    if (full_ && !was_full) unread_.Set(Now() + kTimeToRead);
+    if (full_ && !was_full) {
+      unread_.Set(Now() + kTimeToRead);
+      queued_when_full_ = queued();
+    }
     return !full_;
   }
 
@@ -276,7 +279,7 @@ class StreamCall final : public ServedCall {
 
   void EndIfUnread() {
     full_ = false;
-    if (queued() < kLargeGrpcBytes) return;
+    if (queued() < kLargeGrpcBytes || queued() + kLargeGrpcBytes <= queued_when_full_) return;
     WarnRarely("a stream is ended, since its caller does not keep up and memory is short");
     Shed();
   }
@@ -354,6 +357,7 @@ class StreamCall final : public ServedCall {
   std::optional<uint64_t> awaited_;
   // The last large answer found no room. The timer runs from the first of those in a row.
   bool full_ = false;
+  size_t queued_when_full_ = 0;
   Timer unread_;
 };
 

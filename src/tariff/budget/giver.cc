@@ -182,7 +182,7 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
     account.stored.reset();
     retired.push_back(&account);
   }
-  for (const Account* account : retired) LeaveToSilentHeir(now, *account);
+  for (const Account* account : retired) LeaveToSilentHeirs(now, *account);
   std::erase_if(accounts_, [&](const auto& named) {
     const auto& [matcher, account] = named;
     return !listed.contains(matcher) && (account.entry || now > account.echo.heard_at + kLeaseTerm);
@@ -528,7 +528,8 @@ std::optional<wire::Floors> Giver::Propose(Time now) {
     const double own = std::max(account.FloorCount(now),
                                 account.Live(now) ? std::max(account.floor.At(now), account.aimed_floor) : 0);
     if (counted <= 1 + kRounding || !in_doubt.contains(account.listed_region)) return own;
-    return std::max(account.inherited ? 0 : own, account.entry.value_or(0));
+    return std::max(account.inherited && !(account.has_legacy && !account.Live(now)) ? 0 : own,
+                    account.entry.value_or(0));
   };
   // After a restart of all, nobody is admitted for an escrow's term unless the stored floors fit the cap.
   double all_needed = 0;

@@ -161,6 +161,8 @@ class Giver {
     double first_entry = 0;
     // Rule 6: what an earlier planner may have granted it of others' stored floors, while it is `inherited`.
     double borrowed = 0;
+    // Its floor includes a retired matcher's, which has no entry any more.
+    bool has_legacy = false;
     // Since when it has been aimed at a floor above the stored one.
     Time unstored_since = kNever;
     // It was listed when this planner took office, and has yet to show what it holds.
@@ -241,7 +243,7 @@ class Giver {
   void OnEstate(Time now, Account& account);
   void PassRevocations(Time now);
   // A matcher that has been retired has ended, but an heir may still lend its floor.
-  void LeaveToSilentHeir(Time now, const Account& retired);
+  void LeaveToSilentHeirs(Time now, const Account& retired);
   // The most that heirs can lend to those of its hosts that its last holding does not list.
   double Bequeathed(Time now, const Account& account) const;
   // Fills in what a grant says about heirs.

@@ -67,15 +67,15 @@ void Giver::PassRevocations(Time now) {
   }
 }
 
-void Giver::LeaveToSilentHeir(Time now, const Account& retired) {
+void Giver::LeaveToSilentHeirs(Time now, const Account& retired) {
   const double floor = retired.FloorCount(now);
   for (auto& [matcher, heir] : accounts_) {
     if (floor <= 0 || !heir.stored || heir.Live(now) || !retired.heirs.contains(heir.id)) continue;
     if (heir.inherited) heir.borrowed += floor;
     // Lodgers are not among its sessions, but an inherited roll has them.
     heir.complete &= heir.inherited && retired.inherited;
-    return heir.floor.Add(now, Within(heir.floor.At(now) + floor, 1), now + NoShorter(kFloorTerm),
-                          serial_ + 1);
+    heir.has_legacy = true;
+    heir.floor.Add(now, Within(heir.floor.At(now) + floor, 1), now + NoShorter(kFloorTerm), serial_ + 1);
   }
 }
 

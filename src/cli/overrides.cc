@@ -124,17 +124,14 @@ void AddPins(CLI::App& app, const std::shared_ptr<Flags>& flags) {
   pin.add_flag("--shadow", flags->shadow,
                "Also work out, and log a sample of, what Tariff would have chosen");
   const std::string help = "Of this product, and not of `default`; '*' is all of them";
-  OnChange(pin,
-           [flags, product = AddProductFlag(pin, help)](
-               const Operator& /*fleet*/, const wire::State& current) -> absl::StatusOr<Request> {
-             Request request;
-             request.set_product(*product);
-             request.mutable_pin()->set_depth(flags->depth.empty() ? kEach : flags->depth);
-             request.mutable_pin()->set_shadow(flags->shadow);
-             if (const auto table = TableOf(current.policy(), *product); table && flags->depth.empty())
-               request.mutable_pin()->set_depth(table->depths(kBaseline).name());
-             return request;
-           });
+  OnChange(pin, [flags, product = AddProductFlag(pin, help)](const Operator& /*fleet*/,
+                                                             const wire::State& /*current*/) {
+    Request request;
+    request.set_product(*product);
+    request.mutable_pin()->set_depth(flags->depth.empty() ? kEach : flags->depth);
+    request.mutable_pin()->set_shadow(flags->shadow);
+    return request;
+  });
   CLI::App& unpin =
       *app.add_subcommand("unpin", "End a pin or shadow mode, so that prices choose depths again");
   OnChange(unpin, [product = AddProductFlag(unpin, help)](const Operator& /*fleet*/,

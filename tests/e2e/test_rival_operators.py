@@ -46,3 +46,16 @@ def test_a_trial_does_not_enable_a_scorer_that_is_disabled_meanwhile(fleet):
         assert tried.returncode == 0, tried.stderr
         fleet.tariff("stage", "promote", "--all", "--timeout", 100)
         assert ('disabled = ["medium"]' in fleet.tariff("policy", "show").stdout) == (applied.returncode == 0)
+
+
+def test_a_pin_that_is_stored_after_a_new_baseline_pins_that(fleet):
+    shown = fleet.tariff("policy", "show").stdout
+    old, new = fleet.folder / "old.toml", fleet.folder / "new.toml"
+    old.write_text(shown)
+    baseline = "50_none = { stages = [{ light = 50 }], quality = 3 }\n"
+    new.write_text(shown.replace("[depths]\n", "[depths]\n" + baseline))
+    for _ in range(15):
+        results = at_once(fleet, [("policy", "apply", new, "--force"), ("pin", "--force")])
+        assert [result.stderr for result in results if result.returncode] == []
+        assert "50_none" in ask(fleet, "policy", "history")["entries"][0]["change"]["summary"]
+        fleet.tariff("policy", "apply", old, "--exact", "--force", "--timeout", 100)

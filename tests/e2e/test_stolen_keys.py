@@ -104,6 +104,32 @@ def test_revoking_the_shared_key_puts_its_holder_out_without_a_restart(keyed):
     assert "local/standard/0" not in {keyed.answering_host() for _ in range(10)}
 
 
+@pytest.fixture
+def rekeyed(keyed):
+    """Its host started with the shared key, and has since been handed one for another name."""
+    keyed.run_host("host", None, ".")
+    wait_for(keyed.answering_host, "an answer")
+    for file in (keyed.certs / "host/local/standard/rank-a").glob("host.*"):
+        shutil.copy(file, keyed.folder / "host-certs")
+    wait_for(lambda: "host.crt is for local/standard/rank-a" in keyed.log("host"), "it to keep its key")
+    return keyed
+
+
+def test_a_host_that_keeps_its_key_still_heeds_revocations(rekeyed):
+    # Only the host hears of this one.
+    copy = shutil.copytree(rekeyed.certs, rekeyed.folder / "copy")
+    rekeyed.tariff("certs", copy, "--revoke", copy / "router.crt")
+    shutil.copy(copy / "ca.crt", rekeyed.folder / "host-certs")
+    wait_for(lambda: "certificate revoked" in rekeyed.log("host"), "the host to end its links")
+
+
+@known_bug("a host takes the name of a new key only when it starts")
+def test_a_host_that_has_its_own_key_outlasts_the_shared_one(rekeyed):
+    rekeyed.tariff("certs", rekeyed.certs, "--revoke", rekeyed.certs / "host.crt")
+    wait_for(lambda: rekeyed.matchers_say("certificate revoked"), "both matchers to end its links")
+    promise(any(rekeyed.answering_host() for _ in range(2)), "it no longer serves")
+
+
 @known_bug("a gateway without --tls takes any local user for a client")
 def test_a_local_user_without_a_key_is_not_served(keyed):
     keyed.run_host("host", 0, "host/local/standard/0")

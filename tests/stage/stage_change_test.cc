@@ -53,6 +53,37 @@ TEST_F(StageChange, AMoveIsMadeOnlyFromTheStepThatItSaw) {
   EXPECT_EQ(policy().depths(1).stages(1).items(), 150U);
 }
 
+TEST_F(StageChange, AnAbortEndsItAtAnyStepButEndsNoOther) {
+  wire::ChangeRequest start = Stage();
+  start.set_id(100);
+  ASSERT_EQ(Make(start), "");
+  const wire::ChangeRequest abort = Move(Rollout::ABORTED);
+  ASSERT_EQ(Make(Move(Rollout::REGION)), "");
+  ASSERT_EQ(Make(abort), "");
+  start.set_id(200);
+  ASSERT_EQ(Make(start), "");
+  EXPECT_NE(Make(abort), "");
+}
+
+TEST_F(StageChange, AnAbortEndsATrialThatHasBecomeAStagedChange) {
+  wire::ChangeRequest trial = Stage({{"large", "huge"}, {"deep", "deeper"}});
+  trial.mutable_stage()->mutable_terms()->set_trial_depth("deeper");
+  ASSERT_EQ(Make(trial), "");
+  const wire::ChangeRequest abort = Move(Rollout::ABORTED);
+  ASSERT_EQ(Make(Move(Rollout::USERS)), "");
+  EXPECT_EQ(Make(abort), "");
+}
+
+TEST_F(StageChange, GoesOnWithoutTheSpeedsOfAClassThatIsRemoved) {
+  Replacements edits = {{"[classes.gen2]", "[classes.gen2]\n[classes.gen3]"},
+                        {"= 240", "= 240\nlarge.speed.gen3 = 2"}};
+  ASSERT_EQ(Make(Apply(edits)), "");
+  edits.emplace_back("large = 100", "large = 150");
+  ASSERT_EQ(Make(Stage(edits)), "");
+  ASSERT_EQ(Make(Apply({})), "");
+  EXPECT_EQ(Make(Move(Rollout::PROMOTED)), "");
+}
+
 TEST_F(StageChange, GoesOnThroughOtherChangesAndItsPromotionKeepsThem) {
   ASSERT_EQ(Make(Stage()), "");
   ASSERT_EQ(Make(Apply({{"small = 50", "small = 60"}, {"fleet_budget = 1", "fleet_budget = 0.5"}})), "");
@@ -73,6 +104,49 @@ TEST_F(StageChange, APinEndsItButAnApplyMayNot) {
   ASSERT_EQ(Make(pin), "");
   EXPECT_THAT(snapshot_->state().change().summary(), HasSubstr("stage.default = 5% of users -> aborted"));
   EXPECT_EQ(snapshot_->pipelines().Named("")->pinned_depth(), kBaseline);
+}
+
+TEST_F(StageChange, ARollbackKeepsALaterProductsWeightAndShareButNotItsStagedChange) {
+  wire::ChangeRequest back = Apply({});
+  wire::Policy& file = *back.mutable_apply()->mutable_policy();
+  (*file.mutable_product_weights())["ads"] = 0.1;
+  (*file.mutable_shares())["product/ads"] = 0.2;
+  ASSERT_EQ(Make(back), "");
+  wire::ChangeRequest start = Stage({{"[products.ads]", "[products.ads]\ndeadline_ms = 50"}});
+  start.set_product("ads");
+  wire::Policy& staged = *start.mutable_stage()->mutable_change()->mutable_apply()->mutable_policy();
+  *staged.mutable_product_weights() = file.product_weights();
+  *staged.mutable_shares() = file.shares();
+  ASSERT_EQ(Make(start), "");
+  RemoveTable("ads", file);
+  back.set_rollback(true);
+  ASSERT_EQ(Make(back), "");
+  EXPECT_EQ(policy().products(0).rollout().step(), Rollout::ABORTED);
+  EXPECT_TRUE(policy().product_weights().contains("ads"));
+  EXPECT_TRUE(policy().shares().contains("product/ads"));
+}
+
+TEST_F(StageChange, AnApplyDoesNotAbortAStagedDeadline) {
+  wire::ChangeRequest alone = Apply({});
+  RemoveTable("ads", *alone.mutable_apply()->mutable_policy());
+  alone.mutable_apply()->set_exact(true);
+  ASSERT_EQ(Make(alone), "");
+  wire::ChangeRequest start = Stage();
+  alone.mutable_apply()->mutable_policy()->set_deadline_ms(90);
+  *start.mutable_stage()->mutable_change() = alone;
+  ASSERT_EQ(Make(start), "");
+  alone.mutable_apply()->mutable_policy()->set_deadline_ms(150);
+  EXPECT_THAT(Make(alone), HasSubstr("tariff stage abort"));
+  EXPECT_THAT(Make(Apply({})), HasSubstr("tariff stage abort"));
+}
+
+TEST_F(StageChange, AProductRollsBackWithoutTheSpeedsOfAClassThatIsRemoved) {
+  wire::ChangeRequest back;
+  wire::Policy::Product& table = *back.mutable_apply_product()->mutable_table() = TopLevelProduct(policy());
+  (*table.mutable_scorers(0)->mutable_speed())["gen3"] = 2;
+  EXPECT_THAT(Make(back), HasSubstr("no class"));
+  back.set_rollback(true);
+  EXPECT_EQ(Make(back), "");
 }
 
 TEST_F(StageChange, ARollbackToItsVersionDoesNotReviveIt) {

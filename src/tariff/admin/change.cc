@@ -80,7 +80,7 @@ absl::Status Apply(const Request& request, const Policy& old, Policy& policy, Na
   if (absl::Status valid = ValidatePolicy(policy, Extent::kPart); !valid.ok()) return valid;
   AdvancePowerCaps(request.time(), policy);
   if (!request.apply().exact()) {
-    KeepProducts(old, policy, kept);
+    KeepProducts(request, old, policy, kept);
     KeepFloors(old, policy, kept);
   }
   if (absl::Status known = ApplyDrains(request, old, policy, kept); !known.ok()) return known;

@@ -55,6 +55,7 @@ absl::Status Apply(const Request& request, Policy& policy, Names& kept) {
   }
   if (const std::optional<PolicyFault> fault = FindProductFault(table))
     return absl::InvalidArgumentError(fault->Text());
+  if (request.rollback()) DropSpeedsOfLostClasses(policy, table);
   const std::optional<Policy::Product> old = TableOf(policy, table.name());
   if (old && !request.apply_product().exact()) KeepOverrides(*old, table, kept);
   SetTable(std::move(table), policy);
@@ -115,6 +116,25 @@ void DropUnusedSpeeds(Policy& policy) {
     KeepOnly(*hardware.mutable_speed(), [&](const std::string& scorer) { return scorers.contains(scorer); });
 }
 
+// The fleet's edit must not fail for a line in a team's file.
+void DropSpeedsOfLostClasses(const Policy& policy, Policy::Product& table) {
+  const auto drop = [&](Policy::Product& from) {
+    for (auto& scorer : *from.mutable_scorers()) {
+      KeepOnly(*scorer.mutable_speed(),
+               [&](const std::string& hardware) { return Named(policy.classes(), hardware) != nullptr; });
+    }
+  };
+  drop(table);
+  if (table.rollout().has_candidate()) drop(*table.mutable_rollout()->mutable_candidate());
+}
+
+void CopyWeightAndShare(const std::string& product, const Policy& from, Policy& to) {
+  if (const auto weight = from.product_weights().find(product); weight != from.product_weights().end())
+    to.mutable_product_weights()->insert(*weight);
+  if (const auto share = from.shares().find("product/" + product); share != from.shares().end())
+    to.mutable_shares()->insert(*share);
+}
+
 absl::StatusOr<Policy::Product> FindProduct(const Policy& policy, const std::string& name) {
   if (std::optional<Policy::Product> table = TableOf(policy, name)) return *std::move(table);
   std::vector<std::string> names;
@@ -139,7 +159,7 @@ absl::Status EditProducts(const Request& request, Policy& policy, Names& kept) {
   return absl::OkStatus();
 }
 
-void KeepProducts(const Policy& old, Policy& policy, Names& kept) {
+void KeepProducts(const Request& request, const Policy& old, Policy& policy, Names& kept) {
   std::vector<std::string> unmentioned;
   for (Policy::Product& was : Tables(old)) {
     if (std::optional<Policy::Product> table = TableOf(policy, was.name())) {
@@ -148,10 +168,11 @@ void KeepProducts(const Policy& old, Policy& policy, Names& kept) {
       continue;
     }
     unmentioned.push_back(was.name());
-    // The fleet's edit must not fail for a line in a team's file.
-    for (auto& scorer : *was.mutable_scorers()) {
-      KeepOnly(*scorer.mutable_speed(),
-               [&](const std::string& hardware) { return Named(policy.classes(), hardware) != nullptr; });
+    DropSpeedsOfLostClasses(policy, was);
+    if (request.rollback()) {
+      // That version had nothing staged for it, and could not state its weight or share.
+      was.clear_rollout();
+      CopyWeightAndShare(was.name(), old, policy);
     }
     SetTable(std::move(was), policy);
   }

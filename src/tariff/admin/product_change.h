@@ -18,11 +18,14 @@ absl::Status EditProducts(const wire::ChangeRequest& request, wire::Policy& poli
                           google::protobuf::RepeatedPtrField<std::string>& kept);
 
 // Gives `policy` the products of `old` that it lacks, and the pins and freezes that its own lack.
-void KeepProducts(const wire::Policy& old, wire::Policy& policy,
+void KeepProducts(const wire::ChangeRequest& request, const wire::Policy& old, wire::Policy& policy,
                   google::protobuf::RepeatedPtrField<std::string>& kept);
 
 // Removes the classes' speeds for scorers that no product has.
 void DropUnusedSpeeds(wire::Policy& policy);
+// Drops the speeds that the table, or its candidate, states for classes that the policy lacks.
+void DropSpeedsOfLostClasses(const wire::Policy& policy, wire::Policy::Product& table);
+void CopyWeightAndShare(const std::string& product, const wire::Policy& from, wire::Policy& to);
 
 // Removes the pin and the freeze.
 void ClearOverrides(wire::Policy::Product& table);

@@ -82,13 +82,23 @@ absl::Status CheckNothingElseDiffers(const Policy& policy, const Policy::Product
       "; apply that by itself"));
 }
 
+bool UpsetsStagedDeadline(const Policy& old, const Policy& policy, const Rollout& rollout) {
+  return rollout.has_fleet_deadline_ms() &&
+         (policy.deadline_ms() != old.deadline_ms() || Tables(policy).size() > 1);
+}
+
+// An abort holds at any step. A trial takes the next id when it becomes a staged change.
+bool IsMeant(const wire::ChangeRequest::MoveStage& move, const Rollout& rollout) {
+  if (move.to() != Rollout::ABORTED) return rollout.id() == move.id() && rollout.step() == move.from();
+  return rollout.id() == move.id() || (rollout.id() == move.id() + 1 && !IsTrial(rollout));
+}
+
 // Empty if the rollout can go on.
 std::string WhyItEnds(const Policy& old, const Policy& policy, const Policy::Product& table) {
   const Rollout& rollout = table.rollout();
   if (!IsTrial(rollout) && Named(policy.regions(), rollout.region()) == nullptr)
     return "its region was removed";
-  if (rollout.has_fleet_deadline_ms() &&
-      (policy.deadline_ms() != old.deadline_ms() || Tables(policy).size() > 1))
+  if (UpsetsStagedDeadline(old, policy, rollout))
     return "it changes the fleet's deadline, and another change set that or added a product";
   if (rollout.candidate().deadline_ms() > policy.deadline_ms())
     return "the fleet's deadline fell below its own";
@@ -185,7 +195,7 @@ absl::Status MoveStage(const wire::ChangeRequest& request, Policy& policy) {
   Rollout rollout = table->rollout();
   if (!table->has_rollout())
     return absl::FailedPreconditionError("nothing is staged for the product " + table->name());
-  if (!IsUnderWay(rollout) || rollout.id() != move.id() || rollout.step() != move.from()) {
+  if (!IsUnderWay(rollout) || !IsMeant(move, rollout)) {
     return absl::FailedPreconditionError(absl::StrCat(NameRollout(table->name(), rollout),
                                                       IsUnderWay(rollout) ? " is now at " : " has been ",
                                                       DescribeStep(rollout)));
@@ -230,8 +240,9 @@ absl::StatusOr<Policy> Promoted(Policy policy, const std::string& product) {
 
 void CarryRollouts(const wire::ChangeRequest& request, const Policy& old, Policy& policy) {
   for (Policy::Product& table : Tables(policy)) {
-    const Policy::Product was = TableOf(old, table.name()).value_or(Policy::Product());
+    Policy::Product was = TableOf(old, table.name()).value_or(Policy::Product());
     if (!was.has_rollout() && !table.has_rollout()) continue;
+    DropSpeedsOfLostClasses(policy, was);
     const bool overruled = Overrules(request, was, table.rollout());
     table.clear_rollout();
     if (was.has_rollout()) *table.mutable_rollout() = was.rollout();
@@ -251,13 +262,16 @@ void CarryRollouts(const wire::ChangeRequest& request, const Policy& old, Policy
 absl::Status CheckSparesRollouts(const wire::ChangeRequest& request, const Policy& before,
                                  const Policy& after) {
   if (request.rollback() || (!request.has_apply() && !request.has_apply_product())) return absl::OkStatus();
-  for (const Policy::Product& was : Tables(before)) {
+  for (Policy::Product& was : Tables(before)) {
     const auto table = IsUnderWay(was.rollout()) ? TableOf(after, was.name()) : std::nullopt;
-    if (!table || SameButForLearning(was, *table)) continue;
-    return absl::FailedPreconditionError(absl::StrCat(
-        NameRollout(was.name(), was.rollout()),
-        " is under way, and this changes the same product; first run `tariff stage abort --product ",
-        was.name(), "`, or promote it"));
+    if (!table) continue;
+    DropSpeedsOfLostClasses(after, was);
+    const bool same = SameButForLearning(was, *table);
+    if (same && !UpsetsStagedDeadline(before, after, was.rollout())) continue;
+    return absl::FailedPreconditionError(
+        absl::StrCat(NameRollout(was.name(), was.rollout()), " is under way, and this ",
+                     same ? "sets the same deadline or adds a product under it" : "changes the same product",
+                     "; first run `tariff stage abort --product ", was.name(), "`, or promote it"));
   }
   return absl::OkStatus();
 }

@@ -27,7 +27,8 @@ absl::StatusOr<wire::Policy> Promoted(wire::Policy policy, const std::string& pr
 // One whose ground the edit has moved is aborted, so that no emergency waits for a rollout. So is one that
 // would outlast a pin or a rollback, and later undo it.
 void CarryRollouts(const wire::ChangeRequest& request, const wire::Policy& old, wire::Policy& policy);
-// Fails if the request is an apply that changes a product under a rollout. Its author may not know of that.
+// Fails if the request is an apply that changes a product under a rollout, or a staged deadline. Its author
+// may not know of that.
 absl::Status CheckSparesRollouts(const wire::ChangeRequest& request, const wire::Policy& before,
                                  const wire::Policy& after);
 

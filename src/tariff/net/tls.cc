@@ -38,6 +38,13 @@ absl::StatusOr<int64_t> CheckOwnChain(SSL_CTX* context) {
   return CheckChain(context, SSL_CTX_get0_certificate(context), intermediates);
 }
 
+bool CopyKey(SSL_CTX* from, SSL_CTX* to) {
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(from, &intermediates);
+  return SSL_CTX_use_cert_and_key(to, SSL_CTX_get0_certificate(from), SSL_CTX_get0_privatekey(from),
+                                  intermediates, 1) == 1;
+}
+
 // OpenSSL frees its tables as the process exits, which must wait for a thread that is reading credentials.
 std::shared_timed_mutex& UntilExit() {
   static std::shared_timed_mutex* const mutex = [] {
@@ -94,7 +101,7 @@ absl::StatusOr<TlsPtr> Tls::Load(const std::filesystem::path& folder, std::strin
   return tls;
 }
 
-absl::Status Tls::Read() {
+absl::Status Tls::Read(SSL_CTX* keep) {
   const auto unusable = [](const std::string& file, absl::string_view why) {
     return absl::InvalidArgumentError(absl::StrCat(file, ": ", why));
   };
@@ -110,15 +117,21 @@ absl::Status Tls::Read() {
   if (absl::Status heeded = HeedRevocations(authority_file_, SSL_CTX_get_cert_store(context.get()));
       !heeded.ok())
     return heeded;
-  if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file_.c_str()) != 1) {
+  if (keep != nullptr) {
+    if (!CopyKey(keep, context.get())) return unusable(key_file_, TakeTlsError());
+  } else if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file_.c_str()) != 1) {
     return unusable(certificate_file_, TakeTlsError());
-  }
-  if (SSL_CTX_use_PrivateKey_file(context.get(), key_file_.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context.get()) != 1) {
+  } else if (SSL_CTX_use_PrivateKey_file(context.get(), key_file_.c_str(), SSL_FILETYPE_PEM) != 1 ||
+             SSL_CTX_check_private_key(context.get()) != 1) {
     return unusable(key_file_, TakeTlsError());
   }
   const absl::StatusOr<int64_t> end = CheckOwnChain(context.get());
   if (!end.ok()) return unusable(certificate_file_, end.status().message());
+  if (check_) {
+    const absl::Status fits =
+        check_(CredentialOf(SSL_CTX_get0_certificate(context.get())).value_or(Credential()));
+    if (!fits.ok()) return absl::FailedPreconditionError(fits.message());
+  }
   Configure(context.get());
   const std::lock_guard lock(mutex_);
   context_ = std::move(context);
@@ -164,6 +177,8 @@ void Tls::Look(Time now) {
     const absl::Status status = Read();
     status.ok() ? Inform("took up the renewed " + certificate_file_)
                 : WarnRarely(absl::StrCat("keeping the credentials in use: ", status.message()));
+    // A key that waits for a restart must not hold up revocations.
+    if (absl::IsFailedPrecondition(status)) Read(context().get()).IgnoreError();
   }
   WarnOfEnd(now);
   const std::lock_guard lock(mutex_);

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -39,6 +40,9 @@ class Tls : public std::enable_shared_from_this<Tls> {
   void Refresh(Time now);
   // The same on a thread of its own, since a file system may stall. Until then the old ones stay in use.
   void RefreshAside(Time now);
+  // A renewed key that fails `check` is left aside, and only the authority's file is taken up. Call this
+  // before any refresh.
+  void Require(std::function<absl::Status(const Credential&)> check) { check_ = std::move(check); }
   Context context() const;
   std::optional<Credential> own() const;
   // When the first certificate of its chain ends, in Unix seconds.
@@ -52,7 +56,8 @@ class Tls : public std::enable_shared_from_this<Tls> {
 
  private:
   Tls(const std::filesystem::path& folder, std::string_view name, std::string_view authority);
-  absl::Status Read();
+  // With `keep`, it takes the key and its certificates from that, and not from their files.
+  absl::Status Read(SSL_CTX* keep = nullptr);
   // Changes whenever one of the files does.
   std::string Fingerprint() const;
   // Whether this thread is to look now, which no other does until Look returns.
@@ -64,6 +69,7 @@ class Tls : public std::enable_shared_from_this<Tls> {
   const std::string authority_file_;
   const std::string certificate_file_;
   const std::string key_file_;
+  std::function<absl::Status(const Credential&)> check_;
   std::atomic<int64_t> expires_at_ = 0;
   // These two belong to the thread that is looking.
   std::string fingerprint_;

@@ -33,8 +33,7 @@ HostConfig WithName(HostConfig host, const Credential& own) {
   return host;
 }
 
-// Its matchers would refuse it, and only their logs would say why.
-absl::Status CheckCredential(const Credential& own, const HostConfig& host) {
+wire::Hello IdentityOf(const HostConfig& host) {
   wire::Hello hello;
   hello.set_name(
       HostName(host.region, host.hardware, host.any_number ? host.name : absl::StrCat(host.number)));
@@ -42,11 +41,14 @@ absl::Status CheckCredential(const Credential& own, const HostConfig& host) {
   hello.set_hardware(host.hardware);
   hello.set_number(host.number);
   hello.set_unnumbered(host.any_number);
-  if (!Covers(own, hello))
-    return absl::InvalidArgumentError(
-        absl::StrCat("host.crt is for ", own.name, ", and this host is ", hello.name()));
-  spdlog::info("this host is {}", hello.name());
-  return absl::OkStatus();
+  return hello;
+}
+
+// Its matchers would refuse it, and only their logs would say why.
+absl::Status CheckCredential(const wire::Hello& identity, const Credential& own) {
+  if (Covers(own, identity)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrCat("host.crt is for ", own.name, ", and this host is ", identity.name()));
 }
 
 }  // namespace
@@ -63,7 +65,10 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
   if (!node.ok()) return node.status();
   const Credential own = (*node)->tls()->own().value_or(Credential{});
   process.config_ = WithName(options.host, own);
-  if (absl::Status covered = CheckCredential(own, process.config_); !covered.ok()) return covered;
+  const wire::Hello identity = IdentityOf(process.config_);
+  if (absl::Status covered = CheckCredential(identity, own); !covered.ok()) return covered;
+  spdlog::info("this host is {}", identity.name());
+  (*node)->tls()->Require(std::bind_front(CheckCredential, identity));
   process.node_ = *std::move(node);
   process.longest_hang_ = options.longest_hang;
   process.restart_ = options.restart;

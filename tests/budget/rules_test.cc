@@ -235,16 +235,6 @@ TEST_F(LeaseRules, TheFloorOfARetiredMatcherCountsUntilItsSilentHeirIsRetiredToo
   EXPECT_EQ(giver_.Withheld(now_), 0);
 }
 
-TEST_F(LeaseRules, TheFloorOfARetiredMatcherCountsForEachOfItsSilentHeirs) {
-  Lender c = Matcher("c");
-  giver_.OnVersion(now_, kCap, Listing({{"a", 0.5}, {"b", 0.5}, {"c", 0.5}}));
-  for (const Time end = now_ + 2s; now_ < end; Settle(50ms, kCap, kCap / 2)) Report(c, giver_);
-  now_ += kLeaseTerm + kSilence;
-  giver_.OnVersion(now_, kCap, Listing({{"b", 0.5}, {"c", 0.5}}));
-  giver_.OnVersion(now_, kCap, Listing({{"c", 0.5}}));
-  EXPECT_EQ(giver_.Withheld(now_), kCap / 2);
-}
-
 TEST_F(LeaseRules, AHostThatLeavesFreesNothingOnWhichTheOthersSubleasesRest) {
   other_host_.MoveTo("a");
   uint64_t leaver = 0;

@@ -9,3 +9,6 @@
 - **What is left.** Several connections' answers together can still get a stream shed. In another test, bursts of 450 MB of answers through a proxy had one or two `RANKER_FAILED` in four of eight runs.
   The whole fleet shared two cores, and its gateways had the default memory. That was not traced.
 - **Test.** `MemoryTest.AStreamThatReadsLosesOnly*`
+
+A second check found that this fix ended a stream that read steadily, with 104 of its 150 answers. A stream now ends only if its backlog has not shrunk in that second.
+That reader keeps its stream, but has about 35 answers refused, where 0.4.0 delivered all. Ending a stream only while memory is still short lost, since one that never read was then kept for good.

@@ -235,6 +235,21 @@ TEST_F(LeaseRules, TheFloorOfARetiredMatcherCountsUntilItsSilentHeirIsRetiredToo
   EXPECT_EQ(giver_.Withheld(now_), 0);
 }
 
+TEST_F(LeaseRules, TheFloorOfARetiredMatcherCountsForEachOfItsSilentHeirs) {
+  Lender c = Matcher("c");
+  giver_.OnVersion(now_, kCap, Listing({{"a", 0.5}, {"b", 0.5}, {"c", 0}}));
+  for (const Time end = now_ + 2s; now_ < end; now_ += 50ms) {
+    Beat(host_, a_);
+    for (Lender* matcher : {&a_, &b_, &c}) Report(*matcher, giver_);
+    for (const wire::Grant& grant : Grants(giver_))
+      grant.matcher() == "c" ? void(c.OnGrant(now_, grant)) : Deliver({grant});
+  }
+  now_ += kLeaseTerm + kSilence;
+  giver_.OnVersion(now_, kCap, Listing({{"b", 0.5}, {"c", 0}}));
+  PoolOfB(giver_, 2s);
+  EXPECT_EQ(giver_.Withheld(now_), kCap / 2);
+}
+
 TEST_F(LeaseRules, AHostThatLeavesFreesNothingOnWhichTheOthersSubleasesRest) {
   other_host_.MoveTo("a");
   uint64_t leaver = 0;

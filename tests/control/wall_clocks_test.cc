@@ -325,6 +325,19 @@ TEST_F(KnownBugOfOverdueCaps, OneThatHasBegunOutlastsItsEndWhileTheStoreIsDown) 
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(lanes, 3.6), "lanes");
 }
 
+TEST_F(KnownBugOfOverdueCaps, MakingUpEndsWithTheCoordinators) {
+  CutOffRoutersOf(1);
+  RunFor(2s);
+  share_ = 0.65;
+  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 5, 0).has_changed());
+  for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
+  RunFor(6s);
+  for (const NodeId coordinator : All(Kind::kCoordinator)) engine().Kill(coordinator);
+  RunFor(3s);
+  const double lanes = LanesSpentIn(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lanes, 1.05 * 6 * share_), "lanes");
+}
+
 // One host holds `ads`, whose baselines need more than an equal share of the cap.
 class KnownBugOfOverdueCapsForProducts : public OverdueCap {
  protected:

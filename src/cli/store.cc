@@ -173,9 +173,10 @@ void AddStore(CLI::App& app) {
 
   CLI::App& backup = AddCommand(family, "backup", "Save the newest version and the history", *flags);
   backup.add_option("file", flags->file, "The file to write")->required();
-  AddAddresses(backup, "--coordinators", flags->fleet.coordinators,
-               "Asked whether the store has lost versions")
+  // A bad address is as one that does not answer.
+  backup.add_option("--coordinators", flags->fleet.coordinators, "Asked whether the store has lost versions")
       ->envname("TARIFF_COORDINATORS")
+      ->delimiter(',')
       ->allow_extra_args(false);
   backup.add_option("--as", flags->fleet.name, "Ask them with operator-NAME.crt")
       ->envname("TARIFF_OPERATOR")

@@ -416,6 +416,77 @@ TEST_F(Commands, ATeamsRollbackBringsBackTheSpeedOfAScorerThatItHadDropped) {
   EXPECT_EQ(ads->Speed(0, ads->catalog().FindScorer("tiny").value_or(0)), 2);
 }
 
+class RemovedClass : public Commands {
+ protected:
+  void SetUp() override {
+    wire::Policy file = policy();
+    *file.add_classes() = file.classes(0);
+    file.mutable_classes()->rbegin()->set_name("gen3");
+    SetTable(SampleProduct(), file);
+    StateSpeed(file);
+    Must(Apply(file));
+  }
+  static void StateSpeed(wire::Policy& file) {
+    (*file.mutable_products(0)->mutable_scorers(0)->mutable_speed())["gen3"] += 2;
+  }
+  static void Improve(wire::Policy& file) {
+    wire::Policy::Stage& stage = *file.mutable_products(0)->mutable_depths(1)->mutable_stages(0);
+    stage.set_items(stage.items() + 1);
+  }
+  void Change(const std::function<void(wire::Policy&)>& edit) {
+    wire::Policy file = policy();
+    edit(file);
+    Must(Apply(file));
+  }
+  void Stage() {
+    Request start = Staging(Improve);
+    start.set_product("ads");
+    Must(start);
+  }
+  void RemoveClass() { Must(Apply(SamplePolicy())); }
+  const wire::Policy::Product& ads() const { return policy().products(0); }
+};
+
+TEST_F(RemovedClass, AProductsUndoPassesOverIt) {
+  Change(Improve);
+  RemoveClass();
+  ASSERT_EQ(Undo("ads"), absl::OkStatus());
+  EXPECT_EQ(ads().depths(1).stages(0).items(), SampleProduct().depths(1).stages(0).items());
+}
+
+TEST_F(RemovedClass, AProductsUndoAbortsWhatWasStagedBeforeIt) {
+  Stage();
+  RemoveClass();
+  ASSERT_EQ(Undo("ads"), absl::OkStatus());
+  EXPECT_EQ(ads().rollout().step(), Rollout::ABORTED);
+}
+
+TEST_F(RemovedClass, AProductsUndoOfItsSpeedFails) {
+  Change(StateSpeed);
+  RemoveClass();
+  EXPECT_EQ(Undo("ads").code(), StatusCode::kNotFound);
+}
+
+TEST_F(RemovedClass, ItsReturnLeavesAStagedChangeAsItWas) {
+  Stage();
+  const std::string digest = TableDigest(policy(), "ads");
+  RemoveClass();
+  ASSERT_EQ(Undo(), absl::OkStatus());
+  ASSERT_EQ(TableDigest(policy(), "ads"), digest);
+  EXPECT_TRUE(ads().rollout().candidate().scorers(0).speed().contains("gen3"));
+}
+
+TEST_F(Commands, AnEndedStageStoresNoFigureThatAnEarlierReleaseWouldRefuse) {
+  Must(Staging(Widen));
+  Request promotion = MakeMove(TopLevelProduct(policy()), Rollout::PROMOTED);
+  wire::Findings& found = *promotion.mutable_move_stage()->mutable_findings();
+  found.mutable_worth()->set_rest(2);
+  found.mutable_net_worth()->set_rest(1);
+  Must(promotion);
+  EXPECT_TRUE(state.policy().rollout().findings().has_worth());
+  EXPECT_FALSE(state.policy().rollout().findings().has_net_worth());
+}
+
 // Routers of 0.4.0 take a policy only if all of `drained` are known places.
 TEST_F(Commands, AKeptDrainIsStoredWhereAnEarlierReleasePassesOverIt) {
   Must("drain { names: 'east/old/9' }");

@@ -128,6 +128,18 @@ void DropSpeedsOfLostClasses(const Policy& policy, Policy::Product& table) {
   if (table.rollout().has_candidate()) drop(*table.mutable_rollout()->mutable_candidate());
 }
 
+void TakeSpeedsOfNewClasses(const Policy& old, const Policy::Product& from, Policy::Product& table) {
+  for (Policy::Scorer& scorer : *table.mutable_scorers()) {
+    const Policy::Scorer* stated = Named(from.scorers(), scorer.name());
+    if (stated == nullptr) continue;
+    for (const auto& speed : stated->speed()) {
+      if (Named(old.classes(), speed.first) == nullptr) scorer.mutable_speed()->insert(speed);
+    }
+  }
+  if (table.rollout().has_candidate() && table.rollout().id() == from.rollout().id())
+    TakeSpeedsOfNewClasses(old, from.rollout().candidate(), *table.mutable_rollout()->mutable_candidate());
+}
+
 void CopyWeightAndShare(const std::string& product, const Policy& from, Policy& to) {
   if (const auto weight = from.product_weights().find(product); weight != from.product_weights().end())
     to.mutable_product_weights()->insert(*weight);

@@ -25,6 +25,9 @@ void KeepProducts(const wire::ChangeRequest& request, const wire::Policy& old, w
 void DropUnusedSpeeds(wire::Policy& policy);
 // Drops the speeds that the table, or its candidate, states for classes that the policy lacks.
 void DropSpeedsOfLostClasses(const wire::Policy& policy, wire::Policy::Product& table);
+// The reverse, for classes that `old` lacks. A candidate takes them only from the same rollout's.
+void TakeSpeedsOfNewClasses(const wire::Policy& old, const wire::Policy::Product& from,
+                            wire::Policy::Product& table);
 void CopyWeightAndShare(const std::string& product, const wire::Policy& from, wire::Policy& to);
 
 // Removes the pin and the freeze.

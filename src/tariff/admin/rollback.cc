@@ -85,6 +85,15 @@ absl::StatusOr<Step> LastStep(const HistoryReader& read, const wire::State& curr
   return step;
 }
 
+// The speeds that go with a class are no change of the product's own, and no rollback of it brings them back.
+std::string DigestWithClassesOf(const Policy& fleet, Policy policy, const std::string& product) {
+  if (std::optional<Policy::Product> table = TableOf(policy, product)) {
+    DropSpeedsOfLostClasses(fleet, *table);
+    SetTable(*std::move(table), policy);
+  }
+  return TableDigest(policy, product);
+}
+
 absl::StatusOr<Step> LastStepOf(const std::string& product, const HistoryReader& read,
                                 const wire::State& current) {
   std::string digest = TableDigest(current.policy(), product);
@@ -105,7 +114,8 @@ absl::StatusOr<Step> LastStepOf(const std::string& product, const HistoryReader&
     }
     const absl::StatusOr<Entry> before = FindEntryBefore(read, current, *after);
     if (!before.ok()) return before.status();
-    const bool differs = std::exchange(digest, TableDigest(before->policy(), product)) != digest;
+    const bool differs = DigestWithClassesOf(after->policy(), before->policy(), product) != digest;
+    digest = TableDigest(before->policy(), product);
     if (Step step{*before, *after}; differs && Counts(step, current.policy())) return step;
     query.set_at_most(before->change().version());
   }
@@ -236,8 +246,10 @@ absl::StatusOr<Request> MakeUndo(const HistoryReader& read, const wire::State& c
   AdvancePowerCaps(time, today);
   AdvancePowerCaps(time, policy);
   if (product.empty() ? Diff(today, policy).empty()
-                      : TableDigest(today, product) == TableDigest(policy, product))
-    return CannotUndo(step->after.change(), "the cap, drain or staged change that it concerns has ended");
+                      : TableDigest(today, product) == DigestWithClassesOf(today, policy, product)) {
+    return CannotUndo(step->after.change(),
+                      "the cap, drain or staged change that it concerns has ended, or the class has gone");
+  }
   return AsRollback(product.empty() ? ToPolicy(policy, /*exact=*/true)
                                     : ToTable(product, target, current.policy(), /*exact=*/true),
                     target);

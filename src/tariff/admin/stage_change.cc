@@ -212,6 +212,8 @@ absl::Status MoveStage(const wire::ChangeRequest& request, Policy& policy) {
     End(move.to(), move.cause(), rollout);
     *rollout.mutable_findings() = move.findings();
     rollout.mutable_findings()->clear_waiting();
+    // No command of 0.4.0 would show or replace a policy that held it.
+    rollout.mutable_findings()->clear_net_worth();
     rollout.DiscardUnknownFields();
   } else if (IsTrial(rollout)) {
     // Its figures would not be those of the change, and a new id drops them.
@@ -242,6 +244,7 @@ void CarryRollouts(const wire::ChangeRequest& request, const Policy& old, Policy
   for (Policy::Product& table : Tables(policy)) {
     Policy::Product was = TableOf(old, table.name()).value_or(Policy::Product());
     if (!was.has_rollout() && !table.has_rollout()) continue;
+    TakeSpeedsOfNewClasses(old, table, was);
     DropSpeedsOfLostClasses(policy, was);
     const bool overruled = Overrules(request, was, table.rollout());
     table.clear_rollout();

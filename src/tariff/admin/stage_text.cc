@@ -43,8 +43,8 @@ std::string Figures(const Rollout& rollout) {
   add("latency, ms", found.has_latency_ms(), found.latency_ms(), 1, limits.latency_ms());
   add("cost, lane ms", found.has_cost_ms(), found.cost_ms(), 1, 0);
   add("worth", found.has_worth(), found.worth(), 1, -limits.worth() * std::abs(found.worth().rest()));
-  add("net worth", found.has_net_worth(), found.net_worth(), 1,
-      -limits.worth() * std::abs(found.worth().rest()));
+  if (found.has_net_worth())
+    add("net worth", true, found.net_worth(), 1, -limits.worth() * std::abs(found.worth().rest()));
   add("quality", found.has_quality(), found.quality(), 1,
       -limits.quality() * std::abs(found.quality().rest()));
   return Table("lrrrrr", rows);

@@ -1,6 +1,7 @@
 #include "tariff/models/shelf.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cstdlib>
@@ -18,6 +19,7 @@ class ShelfTest : public testing::Test {
     const Signature& signature() const override { return ports; }
     absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& /*output*/,
                                Time /*due*/) override {
+      test.longest_run_ = std::max(test.longest_run_, inputs.front().shape.front());
       if (!test.fault_.ok()) return test.fault_;
       return inputs.front();
     }
@@ -65,6 +67,7 @@ class ShelfTest : public testing::Test {
   bool keeps_versions_ = true;
   absl::Status fault_;
   int loads_ = 0;
+  int64_t longest_run_ = 0;
   std::function<void()> on_read_ = [] {};
   std::string pattern_ = testing::TempDir() + "shelf-XXXXXX";
   std::filesystem::path folder_ = mkdtemp(pattern_.data());
@@ -125,6 +128,19 @@ TEST_F(ShelfTest, AServerThatFailsAtTheStartIsWaitedFor) {
   fault_ = absl::OkStatus();
   EXPECT_TRUE(shelf_.Start().ok());
   EXPECT_TRUE(Serves());
+}
+
+using KnownBugOfChecks = ShelfTest;
+
+// A server that runs one call at a time, at 120 us an item, is held for half a second by a run of 4,096.
+TEST_F(KnownBugOfChecks, ANewVersionsFirstCheckMakesLongRunsWhileTheEarlierServes) {
+  Release("first", kServer);
+  ASSERT_TRUE(shelf_.Start().ok());
+  release_ = "second";
+  longest_run_ = 0;
+  Look(1);
+  ASSERT_EQ(static_cast<Echo&>(shelf_.stock()->scorers.at("only").front()->mapping.model()).release, "second");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest_run_, kMostBatchItems), "longest_run_");
 }
 
 }  // namespace

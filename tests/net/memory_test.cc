@@ -41,6 +41,17 @@ std::string Sending(int stream, const v1::RankRequest& request) {
   return Frame(0, 0, stream, message);
 }
 
+// So many requests for a large answer, on a stream whose window stays at its first 64 KiB.
+std::string Unread(size_t requests) {
+  std::string bytes = kPreface + Opening(1);
+  for (size_t count = 0; count < requests; ++count) bytes += Sending(1, Request(2));
+  return bytes;
+}
+
+bool IsShed(const RawPeer& peer) {
+  return peer.ended || peer.heard.find(Frame(3, 0, 1, "\0\0\0\x0b"s)) != std::string::npos;
+}
+
 class MemoryTest : public NetTest {
  protected:
   MemoryTest() {
@@ -176,6 +187,58 @@ TEST_F(MemoryTest, AStreamThatReadsLosesOnlyTheAnswersThatDoNotFit) {
     EXPECT_GT(gateway_.unseen_refusals, 0);
     EXPECT_EQ(std::cmp_less(gateway_.unseen_refusals, burst), bytes < kQuarter);
   }
+}
+
+TEST_F(MemoryTest, AStreamsBacklogMayFillTheQuarterAndIsNotShedForAnothersAnswer) {
+  const size_t answers = kQuarter / 101'000;
+  const RawPeer slow(loop_, front_->address(), {}, Unread(answers));
+  ASSERT_TRUE(RunUntil([&] { return gateway_.messages.size() == answers; }));
+  EXPECT_EQ(gateway_.unseen_refusals, 0);
+  EXPECT_TRUE(IsAnswered(900'000));
+  EXPECT_GT(front_->buffered(), kQuarter * 9 / 10);
+}
+
+TEST_F(MemoryTest, BacklogsTogetherBorrowNoMoreThanAQuarter) {
+  std::list<RawPeer> slow;
+  for (size_t count = 1; count <= 12; ++count) {
+    slow.emplace_back(loop_, front_->address(), StreamOptions{}, Unread(100));
+    ASSERT_TRUE(RunUntil([&] { return gateway_.messages.size() == 100 * count; }));
+  }
+  EXPECT_LE(most_buffered_, 2 * kQuarter);
+}
+
+TEST_F(MemoryTest, BacklogsGiveBackWhatConnectionsNeed) {
+  std::list<RawPeer> peers;
+  for (int count = 0; count < 2; ++count)
+    peers.emplace_back(loop_, front_->address(), StreamOptions{}, Unread(kQuarter * 6 / 10 / 100'000));
+  ASSERT_TRUE(RunUntil([&] { return front_->buffered() > kQuarter * 11 / 10; }));
+  while (front_->connections() < 2 * kQuarter / (48 << 10)) {
+    peers.emplace_back(loop_, front_->address(), StreamOptions{});
+    ASSERT_TRUE(RunUntil([&] { return front_->connections() > peers.size(); }));
+  }
+  EXPECT_LE(front_->buffered(), kQuarter + (48 << 10));
+}
+
+// The stream that never reads is judged last, so its end shows that the others have been.
+TEST_F(MemoryTest, AFullStreamEndsOnlyIfItHasReadNothingAndStillHasNoRoom) {
+  const std::string window = "\0\x02\0\0"s;
+  std::list<RawPeer> peers;
+  const auto fill = [&](size_t bytes, const std::string& requests) -> const RawPeer& {
+    gateway_.on_message = [&, bytes](LinkId link, const wire::Message& message) {
+      gateway_.board.Send(link, Answer(Request(2, message.call().request_id() == 2 ? bytes : kQuarter)));
+    };
+    gateway_.unseen_refusals = 0;
+    const RawPeer& peer = peers.emplace_back(loop_, front_->address(), StreamOptions{}, requests);
+    EXPECT_TRUE(RunUntil([&] { return gateway_.unseen_refusals > 0; }));
+    return peer;
+  };
+  const RawPeer& has_room = fill(100'000, Unread(3) + Sending(1, Request(3)));
+  const RawPeer& reads = fill(kQuarter / 4, Unread(4));
+  reads.stream->Output() += Frame(8, 0, 0, window) + Frame(8, 0, 1, window);
+  const RawPeer& deaf = fill(kQuarter / 4, Unread(4));
+  ASSERT_TRUE(RunUntil([&] { return IsShed(deaf); }));
+  EXPECT_FALSE(IsShed(has_room));
+  EXPECT_FALSE(IsShed(reads));
 }
 
 TEST_F(MemoryTest, RequestsInFlightLeaveRoomForAnotherCaller) {

@@ -215,7 +215,8 @@ void GrpcCall::Cancel() {
   if (connection_ != nullptr) connection_->Reset(*this, NGHTTP2_CANCEL);
 }
 
-bool GrpcCall::HasRoomFor(size_t bytes) const {
+bool GrpcCall::AskRoomFor(size_t bytes) {
+  asks_for_room_ = true;
   if (connection_ == nullptr || !connection_->server_.has_room) return true;
   const size_t told = connection_->reported_;
   const size_t untold = std::max(connection_->held_, told) - told;
@@ -433,6 +434,7 @@ void GrpcConnection::OnCallClosed(int32_t id, uint32_t error) {
   GrpcCall& call = *node.mapped();
   call.connection_ = nullptr;
   held_ -= call.held_;
+  backlog_ -= call.backlog_;
   if (!call.status_ && error == NGHTTP2_REFUSED_STREAM) call.status_ = RefusedCall();
   // gRPC has other codes for some resets. But a host must take each for a call that its ranker lost.
   if (!call.status_)
@@ -481,6 +483,9 @@ void GrpcConnection::Account(GrpcCall& call) {
   held_ -= call.held_;
   call.held_ = call.output_.held() + call.deframer_.held() + (call.cancelled_ ? 0 : kCallBytes);
   held_ += call.held_;
+  backlog_ -= call.backlog_;
+  call.backlog_ = call.asks_for_room_ ? call.output_.held() : 0;
+  backlog_ += call.backlog_;
 }
 
 void GrpcConnection::Report() {
@@ -489,7 +494,10 @@ void GrpcConnection::Report() {
   const size_t queued =
       stuck ? stream_->Unsent() + nghttp2_session_get_outbound_queue_size(session_) * kCallBytes : 0;
   const size_t held = stream_ ? held_ + queued : 0;
-  if (held != reported_) server_.on_held(static_cast<ptrdiff_t>(held - std::exchange(reported_, held)));
+  const size_t backlog = stream_ ? backlog_ : 0;
+  if (held == reported_ && backlog == reported_backlog_) return;
+  server_.on_held(static_cast<ptrdiff_t>(held - std::exchange(reported_, held)),
+                  static_cast<ptrdiff_t>(backlog - std::exchange(reported_backlog_, backlog)));
 }
 
 void GrpcConnection::FlushSoon() {

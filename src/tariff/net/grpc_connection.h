@@ -76,8 +76,9 @@ class GrpcCall {
   bool finished() const { return finished_; }
   // Part of a message has come, and its first bytes as early as `arrived`.
   bool mid_message() const { return deframer_.held() > 0; }
-  // At a server: whether it has the memory to write this many bytes.
-  bool HasRoomFor(size_t bytes) const;
+  // At a server: whether it has the memory to write this many bytes. Once a call has asked, what it has yet to
+  // send counts as a backlog.
+  bool AskRoomFor(size_t bytes);
   // At a server: drops what was written, and ends the call with RESOURCE_EXHAUSTED.
   void Shed();
 
@@ -95,8 +96,10 @@ class GrpcCall {
   Deframer deframer_{0};
   GrpcEncoding encoding_ = GrpcEncoding::kIdentity;
   ByteQueue output_;
-  // Its part of the connection's held bytes.
+  // Its parts of the connection's held bytes and backlog.
   size_t held_ = 0;
+  size_t backlog_ = 0;
+  bool asks_for_room_ = false;
   // What a server is to send, or what a client has been told.
   std::optional<absl::Status> status_;
   bool responding_ = false;
@@ -117,8 +120,8 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
   // What a server needs. `on_held` and `on_end` may shed or drop any connection.
   struct Server {
     Router router{};
-    // held() has changed by this much.
-    std::function<void(ptrdiff_t change)> on_held{};
+    // held() has changed by this much, and its calls' backlogs, which are part of that, by so much.
+    std::function<void(ptrdiff_t change, ptrdiff_t in_backlogs)> on_held{};
     std::function<void(GrpcConnection*)> on_end{};
     // Whether a connection that `holds` so much may take `more`. It is `behind` if its call has a backlog.
     std::function<bool(size_t holds, size_t more, bool behind)> has_room{};
@@ -186,9 +189,11 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
   size_t header_bytes_ = 0;
   FrameFilter filter_;
   Time now_ = Now();
-  // The sum of its calls'.
+  // The sums of its calls', and what the server has been told of each.
   size_t held_ = 0;
+  size_t backlog_ = 0;
   size_t reported_ = 0;
+  size_t reported_backlog_ = 0;
   bool ready_ = false;
   bool heard_ = false;
 };

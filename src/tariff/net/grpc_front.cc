@@ -28,8 +28,13 @@ struct GrpcFront::Shared {
                 .protocol = "h2",
                 .caller = true} {}
 
+  size_t LeftForBacklogs() const {
+    return 2 * quarter - std::clamp(connections * kConnectionBytes, quarter, 2 * quarter);
+  }
+
+  // What backlogs borrow comes out of the links' half.
   size_t LeftForLinks() const {
-    const size_t used = connections * kConnectionBytes + *requests + *buffered;
+    const size_t used = std::max(connections * kConnectionBytes + *requests, quarter) + *buffered;
     return 4 * quarter - std::clamp(used, 2 * quarter, 4 * quarter);
   }
 
@@ -37,6 +42,7 @@ struct GrpcFront::Shared {
   const StreamOptions options;
   const SharedSum::Total requests = SharedSum::NewTotal();
   const SharedSum::Total buffered = SharedSum::NewTotal();
+  const SharedSum::Total backlogs = SharedSum::NewTotal();
   std::atomic<size_t> connections = 0;
   LinkMemory links{[this] { return LeftForLinks(); }};
   std::mutex mutex;
@@ -50,6 +56,7 @@ GrpcFront::GrpcFront(Switchboard& board, std::shared_ptr<Shared> shared)
     : board_(board),
       shared_(std::move(shared)),
       buffered_(shared_->buffered),
+      backlogs_(shared_->backlogs),
       requests_(shared_->quarter, shared_->requests),
       services_(board.loop(), [&board] { return board.attached() && board.role().Serving(); }),
       listener_(std::make_unique<Listener>(board.loop(), shared_->options,
@@ -84,36 +91,44 @@ void GrpcFront::Accept(std::unique_ptr<Stream> stream) {
     return services_.Serve(method);
   };
   const auto connection = std::make_shared<GrpcConnection>(
-      std::move(stream), GrpcConnection::Server{route, [this](ptrdiff_t change) { OnHeld(change); },
+      std::move(stream), GrpcConnection::Server{route, std::bind_front(&GrpcFront::OnHeld, this),
                                                 [this](GrpcConnection* ended) {
                                                   shared_->connections -= connections_.erase(ended);
                                                 },
                                                 std::bind_front(&GrpcFront::HasRoom, this)});
   connections_.emplace(connection.get(), connection);
   ++shared_->connections;
+  // Backlogs may have borrowed its memory.
+  ShedExcess(true);
 }
 
 // What others hold is no reason to refuse a caller that holds little, since they are the ones to be shed.
 bool GrpcFront::HasRoom(size_t holds, size_t more, bool behind) const {
-  const size_t limit = shared_->quarter;
   const size_t own = holds + more;
   const size_t total = buffered_.total() + more;
+  if (!behind) return total <= shared_->quarter || own < total / 2;
   // A backlog leaves as much free as it takes, so that another caller's answer does not get it shed.
-  return behind ? total + own <= limit || own <= limit / 8 : total <= limit || own < total / 2;
+  const size_t limit = shared_->quarter + shared_->LeftForBacklogs();
+  return total + own <= limit || own <= limit / 8;
 }
 
-void GrpcFront::OnHeld(ptrdiff_t change) {
+size_t GrpcFront::BufferLimit() const {
+  return shared_->quarter + std::min(backlogs_.total(), shared_->LeftForBacklogs());
+}
+
+void GrpcFront::OnHeld(ptrdiff_t change, ptrdiff_t in_backlogs) {
   buffered_.Add(change);
+  backlogs_.Add(in_backlogs);
   ShedExcess(change > 0);
 }
 
 // Only threads with more than an equal part give any up.
 void GrpcFront::ShedExcess(bool alarm) {
-  if (buffered_.total() <= shared_->quarter || shedding_) return;
-  // Well below the limit, so that this is rare.
-  const size_t goal = shared_->quarter / 8 * 7;
+  if (buffered_.total() <= BufferLimit() || shedding_) return;
+  // Well below the limit, so that this is rare. The limit falls as backlogs are shed.
+  const auto goal = [this] { return BufferLimit() / 8 * 7; };
   std::unique_lock lock(shared_->mutex);
-  const size_t equal_part = goal / shared_->fronts.size();
+  const size_t threads = shared_->fronts.size();
   for (GrpcFront* other : shared_->fronts) {
     if (!alarm || other == this || other->alarmed_->exchange(true)) continue;
     other->board_.loop().Post([other, alive = std::weak_ptr(other->alarmed_)] {
@@ -123,13 +138,13 @@ void GrpcFront::ShedExcess(bool alarm) {
     });
   }
   lock.unlock();
-  if (buffered() <= equal_part) return;
+  if (buffered() <= goal() / threads) return;
   shedding_ = true;
   std::priority_queue<std::pair<size_t, std::shared_ptr<GrpcConnection>>> holders;
   for (const auto& [key, connection] : connections_) {
     if (connection->held() > 0) holders.emplace(connection->held(), connection);
   }
-  for (; !holders.empty() && buffered_.total() > goal && buffered() > equal_part; ++sheddings_) {
+  for (; !holders.empty() && buffered_.total() > goal() && buffered() > goal() / threads; ++sheddings_) {
     const std::shared_ptr<GrpcConnection> largest = holders.top().second;
     holders.pop();
     largest->Shed(board_.loop().Tick());

@@ -23,8 +23,9 @@ inline constexpr size_t kDefaultCallerMemoryMb = 1536;
 //   a quarter  for calls, and their unfinished and unread messages; past it, whoever holds the most loses
 //   half
 //
-// The switchboard's links may take what those leave unused, up to a half; see LinkMemory. The fronts of a
-// process's threads share the cap.
+// Streams' backlogs of long answers borrow up to a quarter from what connections leave unused, and the
+// switchboard's links may take the rest, up to a half; see LinkMemory. The fronts of a process's threads share
+// the cap.
 class GrpcFront {
  public:
   // What they have in common. Any thread may hold it.
@@ -63,7 +64,8 @@ class GrpcFront {
 
  private:
   bool HasRoom(size_t holds, size_t more, bool behind) const;
-  void OnHeld(ptrdiff_t change);
+  size_t BufferLimit() const;
+  void OnHeld(ptrdiff_t change, ptrdiff_t in_backlogs);
   // Without `alarm`, it leaves the other threads alone.
   void ShedExcess(bool alarm);
   void SendSomeAway(Time now);
@@ -72,6 +74,8 @@ class GrpcFront {
   Switchboard& board_;
   const std::shared_ptr<Shared> shared_;
   SharedSum buffered_;
+  // A part of that.
+  SharedSum backlogs_;
   // A call of ShedExcess has been posted. Its task holds this weakly.
   const std::shared_ptr<std::atomic<bool>> alarmed_ = std::make_shared<std::atomic<bool>>();
   bool shedding_ = false;

@@ -258,13 +258,15 @@ class StreamCall final : public ServedCall {
   bool Admits(const v1::Answer& answer, size_t detached_bytes) {
     const size_t bytes = ItemBytes(answer) + answer.payload().size() + detached_bytes;
     if (bytes < kLargeGrpcBytes) return true;
-    const bool was_full = std::exchange(full_, !HasRoomFor(bytes));
-    if (!full_) unread_.Cancel();
-    if (full_ && !was_full) {
+    const bool was_full = withheld_bytes_ > 0;
+    const bool fits = AskRoomFor(bytes);
+    withheld_bytes_ = fits ? 0 : bytes;
+    if (fits) unread_.Cancel();
+    if (!fits && !was_full) {
       unread_.Set(Now() + kTimeToRead);
       queued_when_full_ = queued();
     }
-    return !full_;
+    return fits;
   }
 
   // A baseline needs no refusal, since a final response follows it.
@@ -278,8 +280,10 @@ class StreamCall final : public ServedCall {
   }
 
   void EndIfUnread() {
-    full_ = false;
-    if (queued() < kLargeGrpcBytes || queued() + kLargeGrpcBytes <= queued_when_full_) return;
+    // An answer that is longer than the whole backlog says nothing against that.
+    const size_t wanted = std::min(std::exchange(withheld_bytes_, 0), queued());
+    const bool reads = queued() < kLargeGrpcBytes || queued() + kLargeGrpcBytes <= queued_when_full_;
+    if (reads || AskRoomFor(wanted)) return;
     WarnRarely("a stream is ended, since its caller does not keep up and memory is short");
     Shed();
   }
@@ -355,8 +359,8 @@ class StreamCall final : public ServedCall {
   // Those read whole, and those that had begun to arrive when the server had drained.
   uint64_t messages_ = 0;
   std::optional<uint64_t> awaited_;
-  // The last large answer found no room. The timer runs from the first of those in a row.
-  bool full_ = false;
+  // Of the last large answer, if it found no room. The timer runs from the first of those in a row.
+  size_t withheld_bytes_ = 0;
   size_t queued_when_full_ = 0;
   Timer unread_;
 };

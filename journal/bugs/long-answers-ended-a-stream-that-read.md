@@ -10,5 +10,4 @@
   The whole fleet shared two cores, and its gateways had the default memory. That was not traced.
 - **Test.** `MemoryTest.AStreamThatReadsLosesOnly*`
 
-A second check found that this fix ended a stream that read steadily, with 104 of its 150 answers. A stream now ends only if its backlog has not shrunk in that second.
-That reader keeps its stream, but has about 35 answers refused, where 0.4.0 delivered all. Ending a stream only while memory is still short lost, since one that never read was then kept for good.
+This fix cost a slow reader its answers, which [a later one](a-slow-reader-lost-long-answers.md) restored, along with the backlog's whole quarter.

@@ -139,7 +139,8 @@ TEST_F(KnownBugOfChecks, ANewVersionsFirstCheckMakesLongRunsWhileTheEarlierServe
   release_ = "second";
   longest_run_ = 0;
   Look(1);
-  ASSERT_EQ(static_cast<Echo&>(shelf_.stock()->scorers.at("only").front()->mapping.model()).release, "second");
+  ASSERT_EQ(static_cast<Echo&>(shelf_.stock()->scorers.at("only").front()->mapping.model()).release,
+            "second");
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest_run_, kMostBatchItems), "longest_run_");
 }
 

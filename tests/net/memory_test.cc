@@ -208,15 +208,17 @@ TEST_F(MemoryTest, BacklogsTogetherBorrowNoMoreThanAQuarter) {
 }
 
 TEST_F(MemoryTest, BacklogsGiveBackWhatConnectionsNeed) {
+  constexpr size_t kSmallQuarter = 2 << 20;
+  const auto front = GrpcFront::Open(gateway_.board, "127.0.0.1:0", nullptr, 4 * kSmallQuarter >> 20).value();
   std::list<RawPeer> peers;
   for (int count = 0; count < 2; ++count)
-    peers.emplace_back(loop_, front_->address(), StreamOptions{}, Unread(kQuarter * 6 / 10 / 100'000));
-  ASSERT_TRUE(RunUntil([&] { return front_->buffered() > kQuarter * 11 / 10; }));
-  while (front_->connections() < 2 * kQuarter / (48 << 10)) {
-    peers.emplace_back(loop_, front_->address(), StreamOptions{});
-    ASSERT_TRUE(RunUntil([&] { return front_->connections() > peers.size(); }));
+    peers.emplace_back(loop_, front->address(), StreamOptions{}, Unread(13));
+  ASSERT_TRUE(RunUntil([&] { return front->buffered() > kSmallQuarter * 11 / 10; }));
+  while (front->connections() < 2 * kSmallQuarter / (48 << 10)) {
+    peers.emplace_back(loop_, front->address(), StreamOptions{});
+    ASSERT_TRUE(RunUntil([&] { return !peers.back().heard.empty(); }));
   }
-  EXPECT_LE(front_->buffered(), kQuarter + (48 << 10));
+  EXPECT_LE(front->buffered(), kSmallQuarter + (48 << 10));
 }
 
 // The stream that never reads is judged last, so its end shows that the others have been.

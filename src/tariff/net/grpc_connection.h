@@ -76,8 +76,8 @@ class GrpcCall {
   bool finished() const { return finished_; }
   // Part of a message has come, and its first bytes as early as `arrived`.
   bool mid_message() const { return deframer_.held() > 0; }
-  // At a server: whether it has the memory to write this many bytes. Once a call has asked, what it has yet to
-  // send counts as a backlog.
+  // At a server: whether it has the memory to write this many bytes. Once a call has asked, what it has yet
+  // to send counts as a backlog.
   bool AskRoomFor(size_t bytes);
   // At a server: drops what was written, and ends the call with RESOURCE_EXHAUSTED.
   void Shed();

@@ -24,8 +24,8 @@ inline constexpr size_t kDefaultCallerMemoryMb = 1536;
 //   half
 //
 // Streams' backlogs of long answers borrow up to a quarter from what connections leave unused, and the
-// switchboard's links may take the rest, up to a half; see LinkMemory. The fronts of a process's threads share
-// the cap.
+// switchboard's links may take the rest, up to a half; see LinkMemory. The fronts of a process's threads
+// share the cap.
 class GrpcFront {
  public:
   // What they have in common. Any thread may hold it.

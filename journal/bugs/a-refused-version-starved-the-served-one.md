@@ -7,4 +7,4 @@
 - **Not chosen.** Longer rests would only make the refusals rarer, and would delay a version that has been mended.
 - **What is left.** A version's first check still makes the long runs, and requests can be refused behind them. Only those runs show that the new version takes shorter batches than the earlier one.
   Leaving them out would let it replace a version that works, and then fail every long request, so we kept them.
-- **Test.** `test_a_refused_version_is_checked_again_only*`. `KnownBugOfChecks.*` is expected to fail.
+- **Test.** `test_a_refused_version_is_checked_again_only*`. `KnownBugOfChecks.ANewVersions*` is expected to fail.

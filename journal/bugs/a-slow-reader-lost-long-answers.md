@@ -13,6 +13,7 @@
 | 300 | 31, and then the stream ended | 138 | 223 |
 
 Each figure is one run of real processes. Before and after, the other answers were refused and the stream stayed open.
+At 4 answers a second, the client lost its stream with 142 of 150 answers. It now gets all, as with 0.4.0.
 
 - **Cost.** Several streams' backlogs together can hold half of `--memory-mb`. With answers of up to 16 MB and `--memory-mb 32`, a gateway's peak resident memory was 56 to 59 MB in three runs,
   against 54 to 55 before. No request was `RANKER_FAILED`. While connections use over half of their own part, a backlog gets less than it did in 0.4.0.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <pthread.h>
 
 #include <cstdlib>
 #include <fstream>
@@ -142,6 +143,16 @@ TEST_F(KnownBugOfChecks, ANewVersionsFirstCheckMakesLongRunsWhileTheEarlierServe
   ASSERT_EQ(static_cast<Echo&>(shelf_.stock()->scorers.at("only").front()->mapping.model()).release,
             "second");
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest_run_, kMostBatchItems), "longest_run_");
+}
+
+// A fork holds up the host's other threads while it copies the page tables of all loaded models.
+TEST_F(KnownBugOfChecks, AFileWithAnInputOfAnyLengthForksTheHost) {
+  static int forks = 0;
+  ASSERT_EQ(pthread_atfork([] { ++forks; }, nullptr, nullptr), 0);
+  const auto model = std::make_shared<Echo>(*this);
+  model->ports.inputs.push_back({"history", Element::kFloat, {1, -1}});
+  ASSERT_TRUE(WarmUp({}, model).ok());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(forks, 0), "forks");
 }
 
 }  // namespace

@@ -35,6 +35,13 @@ class Shard : public Reshaping {
                ? first
                : Find(Kind::kCoordinator, 1);
   }
+  // Of the region's routers and hosts.
+  std::set<sim::MachineId> AllButTheFeeder() {
+    std::set<sim::MachineId> nodes = {standby};
+    for (const Kind kind : {Kind::kHost, Kind::kGateway})
+      std::ranges::copy(All(kind), std::inserter(nodes, nodes.end()));
+    return nodes;
+  }
   void Kill(const std::vector<NodeId>& nodes) {
     for (const NodeId node : nodes) engine().Kill(node);
   }
@@ -168,19 +175,43 @@ TEST(Heirs, HostsThatResumeTheirSessionsFirstPayForTheirPredecessorsWork) {
   }
 }
 
-TEST(KnownBugOfHeirs, HostsThatAreCutOffWithTheStandbyCanLoseTheirFloor) {
-  int64_t unanswered = 0;
+TEST(Heirs, HostsThatAreCutOffWithTheStandbyKeepTheirFloor) {
   for (Duration after = 0ms; after < 500ms; after += 100ms) {
     Shard trial(15s);
     trial.Until(8s + after);
-    std::set<sim::MachineId> away = {trial.standby};
-    for (const Kind kind : {Kind::kHost, Kind::kGateway})
-      std::ranges::copy(trial.All(kind), std::inserter(away, away.end()));
-    trial.Partition(away);
+    trial.Partition(trial.AllButTheFeeder());
     trial.FinishWithinTheCap();
-    unanswered += trial.Unanswered(13s);
+    EXPECT_EQ(trial.Unanswered(9s + after), 0) << Millis(after);
   }
-  KNOWN_TO_FAIL(EXPECT_EQ(unanswered, 0));
+}
+
+// The planner has no roll of the owner's hosts, so it cannot tell that all of them have left.
+TEST(KnownBugOfHeirs, AFloorStaysStrandedIfItsOwnerRestartsAndStopsAroundARestartOfTheCoordinators) {
+  Shard trial(36s);
+  trial.Partition(trial.AllButTheFeeder());
+  trial.Until(12s);
+  trial.Restart({trial.feeder});
+  trial.Until(15s);
+  trial.Restart(trial.All(Kind::kCoordinator));
+  trial.Until(23s);
+  trial.Stop({trial.feeder});
+  trial.Until(26s);
+  trial.Partition({});
+  trial.FinishWithinTheCap();
+  KNOWN_TO_FAIL(EXPECT_GT(trial.Lanes(34s, 36s), 0.85 * kCap));
+}
+
+// Their floor has been freed, and only a planner can grant it again.
+TEST(KnownBugOfTakeovers, HostsThatWereCutOffLongBeforeTheCoordinatorsDiedHaveNoFloor) {
+  Shard trial(23s, 100);
+  const std::vector<NodeId> hosts = trial.All(Kind::kHost);
+  trial.Partition({hosts.begin(), hosts.end()});
+  trial.Until(14s);
+  trial.Kill(trial.All(Kind::kCoordinator));
+  trial.Until(19s);
+  trial.Partition({});
+  trial.FinishWithinTheCap();
+  KNOWN_TO_FAIL(EXPECT_EQ(trial.Unanswered(22s), 0));
 }
 
 // The matcher has a planner and new hosts, and its old hosts have its heir.

@@ -243,6 +243,8 @@ void MatcherLinks::Attach(Time now) {
     if (matcher().empty() && now < wanted->second.awaited_until) break;
     const Peer* peer = Find(member.name);
     if (!Answers(now, peer) || (peer->beat.leaving() && !capped_)) continue;
+    // A lodger that leaves its heir waits for over a second to come back, and its will may end meanwhile.
+    if (attachment_.place().lodges && peer != attached_ && peer->heard_at < stalled_at_) continue;
     const bool shunned =
         fed && !attachment_.place().lodges && attached_->beat.takes_hosts() && Shuns(now, *peer);
     const bool fresh = !capped_ || peer->beat.echo_us() >= Stamp(orphaned_at_);

@@ -22,7 +22,7 @@ The census now goes with the next plan. It forces a version only after 2 s, and 
 The model has neither replacements nor delays, so it showed none of these.
 
 **Replaced nodes could meet later.** A node that was cut off and replaced is dropped, unless one of the other kind fell silent within 10 s of it. A host now takes no work from a matcher
-that lost the coordinators over 7 s before or after it did. So the pairs that can work are among those that the census keeps.
+that lost the coordinators over 7 s before or after it did. So the pairs that can work are among those that the census keeps. That [locked hosts out](bugs/the-fence-locks-hosts-out.md), so both now allow more pairs.
 
 | option | why it lost |
 | --- | --- |
@@ -38,8 +38,9 @@ the coordinators within a second of its start: a new fleet would then serve noth
 
 - After a restore that no node in reach recalls, hosts that are cut off with a matcher, if the backup knows neither. No design can count those. The nodes in reach are as they would be in a fleet without them, which must get its whole cap.
 - Hosts that are cut off before the store has counted them, if all coordinators restart too. To close this, no host could serve before a write to the store, and so none could start while the store is down.
+- Hosts that are cut off with a matcher, if the planner changes and a host that had been replaced and dropped then returns. The row has only a sum of lanes, so the one that returns passes for a silent one. A random test of the census found this, and no fix was tried.
 
-Both have tests in `KnownBugOfTheCensus`. These were found by reading, and have none:
+Those have tests in `KnownBugOfTheCensus`. These were found by reading, and have none:
 
 - A host that restarts behind the partition does not know when its side lost the coordinators, so the fence lets it pass. Three attempts in the simulator, with the replaced matcher as its only contact, showed no overspend.
 - A host also passes in the second before its matcher notices the partition.

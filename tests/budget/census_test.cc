@@ -1,9 +1,11 @@
 #include "tariff/budget/census.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -64,25 +66,14 @@ class Region {
     Retire(std::to_string(id), state_);
     RestartCoordinators();
   }
-  // The planner takes the census at the end of that time, and stores it.
+  // The planner takes the census and stores it: in each of the first seconds, and at the end.
   void Run(Duration length) {
-    now_ += length;
-    Attendance attendance;
-    for (Node& node : nodes_) {
-      if (node.presence == kSilent) continue;
-      Deliver(node);
-      if (node.lanes == 0)
-        attendance.matchers.push_back({std::to_string(node.id), node.presence, node.version});
-      // As if each had just changed its matcher.
-      if (node.lanes > 0)
-        attendance.hosts.insert(attendance.hosts.end(), 2, {node.id, node.presence, node.first, node.lanes});
-    }
-    census_.value().Take(now_, {Version{state_.change().version()}}, attendance);
-    if (census_.value().Update(Version{state_.version() + 1}, *state_.mutable_census(0)) !=
-        Census::News::kNone)
-      state_.set_version(state_.version() + 1);
+    const Time end = now_ + length;
+    for (int second = 0; second < 10 && now_ + 1s < end; ++second) Take(now_ + 1s);
+    Take(end);
   }
 
+  Time now() const { return now_; }
   uint64_t Counted() const { return stored().cut() != 0 ? census_.value().UnconfirmedLanes() : 0; }
   // The loosest cap that a running matcher has.
   double TrueCap() const {
@@ -98,6 +89,26 @@ class Region {
   }
 
  private:
+  void Take(Time now) {
+    now_ = now;
+    Attendance attendance;
+    for (Node& node : nodes_) {
+      if (node.presence == kSilent) continue;
+      Deliver(node);
+      if (node.lanes == 0)
+        attendance.matchers.push_back(
+            {std::to_string(node.id), node.presence, node.version, 0, node.version});
+      // As if each had just changed its matcher.
+      if (node.lanes > 0)
+        attendance.hosts.insert(attendance.hosts.end(), 2, {node.id, node.presence, node.first, node.lanes});
+    }
+    census_.value().Take(
+        now_, {.change = Version{state_.change().version()}, .generation = Version{stored().generation()}},
+        attendance);
+    if (census_.value().Update(Version{state_.version() + 1}, *state_.mutable_census(0)) !=
+        Census::News::kNone)
+      state_.set_version(state_.version() + 1);
+  }
   double cap() const { return policy_.has_fleet_budget_lanes() ? policy_.fleet_budget_lanes() : HUGE_VAL; }
 
   Time now_ = Time(1h);
@@ -263,8 +274,9 @@ TEST(Census, ARestoreLeavesNoDoubtAboutHostsThatHadBeenReplacedBeforeIt) {
 }
 
 // From a matcher that last reached the coordinators at `heard_at`.
-wire::Beat BeatAt(Duration now, Duration heard_at) {
+wire::Beat BeatAt(Duration now, Duration heard_at, uint64_t generation = 0) {
   wire::Beat beat;
+  beat.set_generation(generation);
   beat.set_echo_us(Stamp(Time(now)));
   beat.set_unheard_us((now - heard_at).count());
   return beat;
@@ -284,11 +296,117 @@ TEST(Census, CountsEveryReplacedHostAndMatcherThatTheFenceLetsMeet) {
       const Duration host_at = matcher_first ? gap : 0s;
       Fence fence;
       fence.OnOwnMatcher(BeatAt(host_at, host_at));
-      const bool meet = fence.Allows(BeatAt(20s, gap - host_at));
+      const bool meet = fence.Allows("a", BeatAt(20s, gap - host_at));
       EXPECT_GE(region.Counted(), meet ? region.TrueLanes() : 0) << Seconds(gap);
       EXPECT_TRUE(meet || gap >= Fence::kTogether);
     }
   }
+}
+
+// Nodes are cut off, are replaced and return at random. All that are cut off hear each other's beats.
+class Straggling {
+ public:
+  explicit Straggling(uint64_t seed) : random_(Random::Mix(seed)) {}
+
+  void Step() {
+    Region::Node& node = region_.nodes()[random_.Next() % region_.nodes().size()];
+    const uint64_t move = random_.Next() % 40;
+    if (move < 4) node.presence = kSilent;
+    // KnownBugOfTheCensus has the hosts that return after they were dropped.
+    const auto known = stragglers_.find(node.id);
+    const bool counted = known != stragglers_.end() && now() < known->second.heard_at + Fence::kTogether;
+    if (move == 4 && (node.lanes == 0 || counted)) node.presence = kHeard;
+    if (move == 5) region_.RestartCoordinators();
+    if (move > 5 && move < 10 && node.presence == kSilent) region_.Start(node.lanes);
+    for (const Region::Node& it : region_.nodes()) {
+      if (it.presence != kHeard) continue;
+      Straggler& straggler = stragglers_[it.id];
+      straggler.heard_at = now();
+      straggler.generation = region_.stored().generation();
+      straggler.fence.OnOwnMatcher(BeatOf(it));
+    }
+    ForSilentPairs([&](const Region::Node& host, const Region::Node& matcher) {
+      stragglers_[host.id].fence.OnMatcher(std::to_string(matcher.id), BeatOf(matcher));
+    });
+    // Hosts are heard only through a matcher.
+    if (std::ranges::none_of(region_.nodes(),
+                             [](const auto& it) { return !it.lanes && it.presence == kHeard; }))
+      region_.Start(0);
+    region_.Run(1s);
+  }
+
+  // Returns whether a pair may work that lost the coordinators far apart.
+  bool CutAndCheck() {
+    std::map<uint64_t, uint64_t> working;
+    bool apart = false;
+    ForSilentPairs([&](const Region::Node& host, const Region::Node& matcher) {
+      const Straggler& its = stragglers_[host.id];
+      if (!its.fence.Allows(std::to_string(matcher.id), BeatOf(matcher))) return;
+      working[host.id] = host.lanes;
+      apart |= std::chrono::abs(its.heard_at - stragglers_[matcher.id].heard_at) > 2 * kAssuranceTerm;
+    });
+    uint64_t lanes = 0;
+    for (const auto& [id, its] : working) lanes += its;
+    for (const uint32_t each : {0, 0, 0, 0, 4, 4, 4, 4}) region_.Start(each);
+    region_.Run(1min);
+    region_.SetCap(5);
+    region_.Run(1min);
+    EXPECT_GE(region_.Counted(), lanes);
+    return apart;
+  }
+
+ private:
+  struct Straggler {
+    Duration heard_at{};
+    uint64_t generation = 0;
+    Fence fence;
+  };
+
+  Duration now() const { return region_.now().time_since_epoch(); }
+  wire::Beat BeatOf(const Region::Node& node) {
+    return BeatAt(now(), stragglers_[node.id].heard_at, stragglers_[node.id].generation);
+  }
+  void ForSilentPairs(auto visit) {
+    const auto is_silent = [&](const Region::Node& it) {
+      return it.presence == kSilent && stragglers_.contains(it.id);
+    };
+    for (const Region::Node& host : region_.nodes()) {
+      for (const Region::Node& matcher : region_.nodes()) {
+        if (host.lanes > 0 && matcher.lanes == 0 && is_silent(host) && is_silent(matcher))
+          visit(host, matcher);
+      }
+    }
+  }
+
+  Random random_;
+  Region region_;
+  std::map<uint64_t, Straggler> stragglers_;
+};
+
+TEST(Census, CountsEveryHostThatTheFenceLetsWorkHoweverNodesStraggle) {
+  int apart = 0;
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    SCOPED_TRACE(seed);
+    Straggling straggling(seed);
+    for (uint64_t step = 0; step < 20 + seed % 100; ++step) straggling.Step();
+    apart += straggling.CutAndCheck() ? 1 : 0;
+  }
+  EXPECT_GT(apart, 20);
+}
+
+// The row has only a sum of lanes, and both hosts began before it was stored.
+TEST(KnownBugOfTheCensus, ANewPlannerTakesADroppedHostThatReturnsForASilentOne) {
+  Region region;
+  region.nodes()[4].presence = kSilent;
+  region.Start(4);
+  region.Run(30s);
+  for (const int cut_off : {1, 5}) region.nodes()[cut_off].presence = kSilent;
+  region.Run(1s);
+  region.nodes()[4].presence = kHeard;
+  region.RestartCoordinators();
+  region.SetCap(5);
+  region.Run(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(region.Counted(), region.TrueLanes()), "Counted");
 }
 
 TEST(Fence, KeepsAHostWithItsMatchersThroughADayWithoutCoordinatorsThoughClocksDrift) {
@@ -297,7 +415,7 @@ TEST(Fence, KeepsAHostWithItsMatchersThroughADayWithoutCoordinatorsThoughClocksD
     fence.OnOwnMatcher(BeatAt(0s, 0s));
     for (Duration now = 1s; now < 24h; now += 1min) {
       const wire::Beat beat = BeatAt(now, now - FromSeconds(rate * Seconds(now)));
-      ASSERT_TRUE(fence.Allows(beat));
+      ASSERT_TRUE(fence.Allows("a", beat));
       fence.OnOwnMatcher(beat);
     }
   }

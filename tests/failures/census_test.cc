@@ -145,6 +145,31 @@ TEST(UnconfirmedCut, IsNotMissedByHostsThatLaterJoinAMatcherWhichWasCutOffAndRep
 
 TEST(UnconfirmedCut, NorIfThatMatcherRestarts) { EXPECT_LE(LanesBesideAReplacedMatcher(true), 1.05 * 3); }
 
+TEST(Fence, LetsHostsWorkThatWereCutOffLongBeforeTheCoordinatorsDied) {
+  Reshaping trial(Script(18s, "regions.east = { hosts = { gen2 = 6 }, rate = 100 }",
+                         R"({ at_s = 12, do = "kill", role = "control" })"));
+  trial.Until(3s);
+  trial.Partition({trial.cell(0).hosts.begin(), trial.cell(0).hosts.end()});
+  trial.Until(14s);
+  trial.Partition({});
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(17s), 0);
+}
+
+TEST(Fence, LetsAStandbyTakeOverThatWasCutOffLongBeforeTheCoordinatorsDied) {
+  Reshaping trial(Script(20s, "regions.east = { hosts = { gen2 = 6 }, rate = 100 }",
+                         R"({ at_s = 12, do = "kill", role = "control" })"));
+  trial.Until(3s);
+  const NodeId working = trial.WorkingMatcher();
+  trial.Partition({Standby(trial)});
+  trial.Until(14s);
+  trial.Partition({});
+  trial.Until(18s);
+  trial.Kill({working});
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(18500ms), 0);
+}
+
 TEST(UnconfirmedCut, IsNotMissedByAMatcherThatRestartsInOrderAsItsZoneIsCutOff) {
   Reshaping trial(Script(14s, "regions.east = { hosts = { gen2 = 8 }, rate = 300 }"));
   const std::vector<NodeId> hosts = trial.All(Kind::kHost);

@@ -56,16 +56,20 @@ TEST(KnownBugOfLostMatchers, WithoutAPlannerOneThatDiesWithHalfOfItsHostsLeavesT
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(10s), 0), "Unanswered");
 }
 
-// The census may have dropped them meanwhile (budget/fence.h).
-TEST(KnownBugOfLostMatchers, HostsThatWereCutOffLongBeforeTheCoordinatorsDiedAreFencedOut) {
-  Reshaping trial(Script(18s, "regions.east = { hosts = { gen2 = 6 }, rate = 100 }",
-                         R"({ at_s = 12, do = "kill", role = "control" })"));
+// The census may have dropped them with the host that was replaced (budget/fence.h).
+TEST(KnownBugOfLostMatchers, HostsThatWereCutOffBeforeANodeWasReplacedAreFencedOut) {
+  Reshaping trial(Script(81s, "regions.east = { hosts = { gen2 = 6 }, rate = 20 }",
+                         R"({ at_s = 75, do = "kill", role = "control" })"));
+  const NodeId spare = trial.Find(Kind::kHost);
   trial.Until(3s);
-  trial.Partition({trial.cell(0).hosts.begin(), trial.cell(0).hosts.end()});
-  trial.Until(14s);
+  trial.Partition({trial.cell(0).hosts.begin() + 1, trial.cell(0).hosts.end()});
+  trial.Restart({spare});
+  trial.Until(75s);
+  trial.Kill({spare});
+  trial.Until(77s);
   trial.Partition({});
   trial.run().Finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(17s), 0), "Unanswered");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(80s), 0), "Unanswered");
 }
 
 // The new planner finds no rolls, so the dead matcher may have a lease on the whole cap.

@@ -3,11 +3,18 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
+#include <vector>
+
+#include "tariff/budget/fence.h"
 
 namespace tariff::budget {
 namespace {
 
 using enum Attendance::Presence;
+
+constexpr Duration kTerm = NoShorter(kAssuranceTerm);
+// Replaced hosts cost nothing while all matchers are heard, so they wait this long for a plan's version.
+constexpr Duration kLingering = std::chrono::minutes(1);
 
 uint64_t Excess(uint64_t amount, uint64_t over) { return amount - std::min(amount, over); }
 
@@ -59,6 +66,8 @@ void Census::Take(Time now, const Basis& basis, const Attendance& attendance) {
     if (!left.contains(host.process)) Note(now, host);
   }
   left_ = std::move(left);
+  FollowGeneration(now, attendance);
+  FindCompany();
 
   heard_matchers_ = std::ranges::count_if(matchers_, [](const auto& named) { return named.second.heard; });
   heard_lanes_ = 0;
@@ -74,6 +83,7 @@ void Census::Take(Time now, const Basis& basis, const Attendance& attendance) {
   all_listed_ = attendance.unlisted_lanes == 0;
   if (!all_listed_) return;
   DropReplaced(now);
+  WantGeneration(now);
   counted_ |= heard() && !MissesMatchers();
 
   const auto lags = [&](const Attendance::Matcher& it) {
@@ -82,26 +92,66 @@ void Census::Take(Time now, const Basis& basis, const Attendance& attendance) {
   if (!counted_ || MissesMatchers() || std::ranges::any_of(attendance.matchers, lags)) return;
   if (std::exchange(reached_, basis.change) != basis.change) reached_at_ = now;
   // Rule 11. Until then, silent hosts could assure a restarted matcher that there is no cap.
-  if (SilentLanes() == 0 || now >= reached_at_ + NoShorter(kAssuranceTerm)) confirmed_ = reached_;
+  if (SilentLanes() == 0 || now >= reached_at_ + kTerm) confirmed_ = reached_;
 }
 
-// A host spends only beside a matcher, so a silent node stays while one of the other kind that went with it
-// does. Nodes that went at other times must not hold each other, or every crash would add to the count for
-// good.
+void Census::FollowGeneration(Time now, const Attendance& attendance) {
+  if (std::exchange(generation_, basis_.generation) != basis_.generation) {
+    generation_from_ = wanted_at_ == kNever ? kLongAgo : wanted_at_;
+    wanted_at_ = spread_at_ = kNever;
+    wanted_urgently_ = false;
+  }
+  const bool lags = std::ranges::any_of(attendance.matchers, [&](const Attendance::Matcher& it) {
+    return it.presence == kHeard && it.own_version < generation_;
+  });
+  spread_at_ = lags ? kNever : std::min(spread_at_, now);
+  known_from_ = spread_at_ <= now - Fence::kNoticed ? generation_from_ : kLongAgo;
+  // The fence takes nodes that have none to be of different ones.
+  if (generation_ == Version{}) known_from_ = now;
+  for (auto& [name, matcher] : matchers_) {
+    if (matcher.heard) matcher.generation_from = known_from_;
+  }
+  for (auto& [process, host] : hosts_) {
+    if (host.heard) host.generation_from = known_from_;
+  }
+}
+
+void Census::FindCompany() {
+  std::vector<const Node*> silent;
+  for (const auto& [name, matcher] : matchers_) {
+    if (!matcher.heard) silent.push_back(&matcher);
+  }
+  const auto find = [&](Node& node) {
+    if (node.heard || node.accompanied) return;
+    node.accompanied =
+        node.heard_at < basis_.resumed_at + kTerm || std::ranges::any_of(silent, [&](const Node* other) {
+          return other != &node && std::chrono::abs(node.heard_at - other->heard_at) < kTerm;
+        });
+  };
+  for (auto& [name, matcher] : matchers_) find(matcher);
+  for (auto& [process, host] : hosts_) find(host);
+}
+
+// A host spends only beside a matcher, so a silent node stays while the fence may let it work with a silent
+// one of the other kind. Nodes that crashed alone must not hold each other, or each would add to the count
+// for good.
 void Census::DropReplaced(Time now) {
-  const bool has_spare_hosts = lanes_ > most_lanes_ && !basis_.doubted_lanes;
-  if (matchers_.size() <= most_matchers_ && !has_spare_hosts) return;
-  const Duration term = NoShorter(kAssuranceTerm);
+  const bool has_spare_hosts = HasSpareHosts();
+  if (!HasSpareMatchers() && !has_spare_hosts) return;
   const auto went_with = [&](const Node& node, const Node& other) {
-    return !other.heard && std::chrono::abs(node.heard_at - other.heard_at) < term;
+    const auto [earlier, later] = std::ranges::minmax(node, other, {}, &Node::heard_at);
+    const bool one_generation = later.generation_from < earlier.heard_at + Fence::kNoticed;
+    // Company may yet follow it.
+    const bool accompanied = later.accompanied || now < later.heard_at + kTerm;
+    return !other.heard && (later.heard_at < earlier.heard_at + kTerm || (one_generation && accompanied));
   };
   const auto went_alone = [&](const Node& node, const auto& others) {
-    return now >= node.heard_at + term &&
+    return now >= node.heard_at + kTerm && known_from_ >= node.heard_at + Fence::kNoticed &&
            std::ranges::none_of(others, [&](const auto& named) { return went_with(node, named.second); });
   };
   if (counted_ || SilentLanes() == 0) {
     std::erase_if(matchers_, [&](const auto& named) {
-      return matchers_.size() > most_matchers_ && went_alone(named.second, hosts_) &&
+      return HasSpareMatchers() && went_alone(named.second, hosts_) &&
              !(unnamed_.lanes > 0 && went_with(named.second, unnamed_));
     });
   }
@@ -120,6 +170,24 @@ void Census::DropReplaced(Time now) {
     lanes_ -= lanes;
     hosts_.erase(process);
   }
+}
+
+void Census::WantGeneration(Time now) {
+  Time oldest = kNever;
+  const auto note = [&](const Node& node) {
+    const Time noticed_at = node.heard_at + Fence::kNoticed;
+    if (now >= noticed_at && generation_from_ < noticed_at) oldest = std::min(oldest, node.heard_at);
+  };
+  // One at a time, or a host that keeps crashing would let none spread.
+  if (known_from_ == generation_from_ && HasSpareMatchers()) {
+    for (const auto& [name, matcher] : matchers_) note(matcher);
+  }
+  if (known_from_ == generation_from_ && HasSpareHosts()) {
+    for (const auto& [process, host] : hosts_) note(host);
+    if (unnamed_.lanes > 0) note(unnamed_);
+  }
+  wanted_at_ = oldest == kNever ? kNever : std::min(wanted_at_, now);
+  wanted_urgently_ = oldest <= now - (MissesMatchers() ? Fence::kNoticed : kLingering);
 }
 
 uint64_t Census::SilentLanes() const {
@@ -161,6 +229,7 @@ Census::News Census::Update(Version next, wire::Census& row) const {
   row.set_most_matchers(most_matchers_);
   row.set_most_lanes(most_lanes_);
   row.set_reached(std::max(row.reached(), Number(reached_)));
+  if (row.generation() == 0 || wanted_at_ != kNever) row.set_generation(Number(next));
   if (confirmed_ >= basis_.change) row.clear_cut();
   if (all_listed_ && DoubtedLanes() == 0) row.clear_doubted_lanes();
   if (Number(last_joined_) < row.version() && row.SerializeAsString() == before.SerializeAsString())
@@ -171,7 +240,7 @@ Census::News Census::Update(Version next, wire::Census& row) const {
                           most_lanes_ == before.most_lanes();
   // Hosts that have been replaced can spend only beside a silent matcher.
   const bool covered = lanes_ <= before.lanes() || !MissesMatchers();
-  return same_nodes && covered && row.cut() == before.cut() &&
+  return same_nodes && covered && !wanted_urgently_ && row.cut() == before.cut() &&
                  row.has_doubted_lanes() == before.has_doubted_lanes()
              ? News::kCanWait
              : News::kUrgent;

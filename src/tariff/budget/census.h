@@ -21,6 +21,7 @@ struct Attendance {
     // The oldest among it and its hosts.
     Version version{};
     uint32_t lanes = 0;
+    Version own_version{};
   };
   struct Host {
     uint64_t process = 0;
@@ -47,6 +48,9 @@ class Census {
     uint64_t expected_lanes = 0;
     // Set while a restore may have lost matchers.
     std::optional<uint64_t> doubted_lanes{};
+    Version generation{};
+    // The end of the planner's last stall, in which it may have missed a silence.
+    Time resumed_at = kLongAgo;
   };
   enum class News { kNone, kCanWait, kUrgent };
 
@@ -71,11 +75,20 @@ class Census {
     Time heard_at;
     bool heard = false;
     Version joined{};
+    // Its generation began no earlier than this.
+    Time generation_from = kLongAgo;
+    // Another matcher fell silent with it, as when the coordinators are lost.
+    bool accompanied = false;
   };
 
   void Note(Time now, const Attendance::Matcher& matcher);
   void Note(Time now, const Attendance::Host& host);
+  void FollowGeneration(Time now, const Attendance& attendance);
+  void FindCompany();
+  bool HasSpareMatchers() const { return matchers_.size() > most_matchers_; }
+  bool HasSpareHosts() const { return lanes_ > most_lanes_ && !basis_.doubted_lanes; }
   void DropReplaced(Time now);
+  void WantGeneration(Time now);
   uint64_t SilentLanes() const;
 
   std::map<std::string, Node> matchers_;
@@ -103,6 +116,16 @@ class Census {
   Version reached_{};
   Time reached_at_;
   Version confirmed_{};
+
+  // The stored generation, a time before which it did not begin, and since when all heard matchers have it.
+  Version generation_{};
+  Time generation_from_ = kLongAgo;
+  Time spread_at_ = kNever;
+  // The first of those times, once every node that is heard has had it for long enough.
+  Time known_from_ = kLongAgo;
+  // Since when a replaced node waits for the next one, and whether that is worth a version.
+  Time wanted_at_ = kNever;
+  bool wanted_urgently_ = false;
 };
 
 }  // namespace tariff::budget

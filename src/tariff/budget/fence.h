@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -11,25 +12,30 @@
 
 namespace tariff::budget {
 
-// The census keeps a silent host and a silent matcher only if they fell silent together (rule 5 in
-// README.md). So a host takes no work from a matcher that lost the coordinators at another time than it did.
+// A host takes work only from a matcher with which the census would keep it, were both silent (rule 5 in
+// README.md). Either they lost the coordinators together, or they are of one generation and another matcher
+// went with the later of them.
 class Fence {
  public:
-  // The rest of the census's term is for reports that were lost, and for silence that is noticed late.
-  static constexpr Duration kTogether = kAssuranceTerm - std::chrono::seconds(3);
+  // It covers reports that were lost, and silence that is noticed late.
+  static constexpr Duration kNoticed = std::chrono::seconds(3);
+  static constexpr Duration kTogether = kAssuranceTerm - kNoticed;
 
-  bool Allows(const wire::Beat& of_matcher) const {
-    const std::optional<Time> its = HeardAt(of_matcher);
-    if (of_matcher.unheard_us() == 0 || !its || !heard_at_) return true;
-    // The two clocks drift apart for as long as the silence lasts.
-    const Duration silence = FromStamp(of_matcher.echo_us()) - std::max(*its, *heard_at_);
-    return std::chrono::abs(*its - *heard_at_) < kTogether + (NoShorter(silence) - silence);
-  }
-  // One that has restarted since does not know when it lost them, so the verdict on its predecessor stands.
   bool Allows(const std::string& matcher, const wire::Beat& beat) const {
-    return HeardAt(beat) ? Allows(beat) : !barred_.contains(matcher);
+    const std::optional<Silence> its = SilenceOf(beat);
+    // One that has restarted since does not know when it lost them, so the verdict on its predecessor stands.
+    if (!its) return !barred_.contains(matcher);
+    if (beat.unheard_us() == 0 || !heard_at_ || its->BeganNear(*heard_at_)) return true;
+    const Time later = std::max(its->since, *heard_at_);
+    return generation_ != 0 && beat.generation() == generation_ &&
+           std::ranges::any_of(silences_, [&](const auto& named) {
+             const auto& [other, silence] = named;
+             return other != matcher && silence.BeganNear(later) && silence.until >= later + kNoticed;
+           });
   }
   void OnMatcher(const std::string& matcher, const wire::Beat& beat) {
+    if (const std::optional<Silence> its = SilenceOf(beat); its && its->until >= its->since + kNoticed)
+      silences_[matcher] = *its;
     if (Allows(matcher, beat)) {
       barred_.erase(matcher);
     } else {
@@ -38,18 +44,41 @@ class Fence {
   }
   // A host is heard through the matcher that it is attached to.
   void OnOwnMatcher(const wire::Beat& beat) {
-    if (Allows(beat)) heard_at_ = std::max(heard_at_, HeardAt(beat));
+    const std::optional<Silence> its = SilenceOf(beat);
+    if (!its) return;
+    if (beat.unheard_us() == 0 || !heard_at_) {
+      generation_ = beat.generation();
+      silences_.clear();
+    } else if (!its->BeganNear(*heard_at_)) {
+      return;
+    }
+    heard_at_ = std::max(heard_at_.value_or(its->since), its->since);
   }
 
  private:
-  // By the host's clock. The echo keeps a beat that has waited from passing for a later one.
-  static std::optional<Time> HeardAt(const wire::Beat& beat) {
+  // A matcher's time without the coordinators, by the host's clock.
+  struct Silence {
+    Time since;
+    Time until;
+
+    // The two clocks drift apart for as long as it lasts.
+    bool BeganNear(Time time) const {
+      const Duration length = until - std::max(since, time);
+      return std::chrono::abs(since - time) < kTogether + (NoShorter(length) - length);
+    }
+  };
+
+  // The echo keeps a beat that has waited from passing for a later one.
+  static std::optional<Silence> SilenceOf(const wire::Beat& beat) {
     constexpr Duration kLongest = std::chrono::years(10);
     if (beat.unheard_us() < 0 || !beat.has_echo_us()) return std::nullopt;
-    return FromStamp(beat.echo_us()) - std::min(Duration(beat.unheard_us()), kLongest);
+    const Time until = FromStamp(beat.echo_us());
+    return Silence{until - std::min(Duration(beat.unheard_us()), kLongest), until};
   }
 
   std::optional<Time> heard_at_;
+  uint64_t generation_ = 0;
+  std::map<std::string, Silence> silences_;
   std::set<std::string> barred_;
 };
 

@@ -20,6 +20,7 @@ constexpr Duration kGathering = std::chrono::seconds(2);
 void CensusBook::Take(Time now, const Snapshot& snapshot, const ReportBook& reports) {
   if (std::exchange(version_, snapshot.version()) == snapshot.version() && now < taken_at_ + kCensusPeriod)
     return;
+  if (taken_at_ != kLongAgo && now > taken_at_ + budget::kSilence) resumed_at_ = now;
   taken_at_ = now;
   std::erase_if(regions_, [&](const auto& named) {
     return FindCensus(snapshot.state(), named.first) == nullptr && !snapshot.FindRegion(named.first);
@@ -55,6 +56,8 @@ void CensusBook::Take(Time now, const Snapshot& snapshot, const ReportBook& repo
   budget::Census::Basis basis{Version{change}, Version{snapshot.plan().restored_version()}};
   if (index) basis.expected_lanes = static_cast<uint64_t>(snapshot.expected_lanes().regions[*index]);
   if (row.has_doubted_lanes()) basis.doubted_lanes = row.doubted_lanes();
+  basis.generation = Version{row.generation()};
+  basis.resumed_at = resumed_at_;
   known->second.census.Take(now, basis, attendance);
 }
 

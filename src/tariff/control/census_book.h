@@ -36,6 +36,7 @@ class CensusBook {
   std::map<std::string, Region> regions_;
   Version version_{};
   Time taken_at_ = kLongAgo;
+  Time resumed_at_ = kLongAgo;
   Time urgent_since_ = kNever;
 };
 

@@ -176,7 +176,7 @@ budget::Attendance MatcherBook::Attendance(Time now, const Snapshot& snapshot,
                                    report.leaving() ? kLeft
                                    : heard          ? kHeard
                                                     : kSilent,
-                                   Version{oldest}, lanes});
+                                   Version{oldest}, lanes, Version{report.version()}});
     for (const uint64_t process : report.left_hosts()) attendance.hosts.push_back({process, kLeft});
     for (const auto& [process, arrival] : matcher.arrivals) {
       attendance.hosts.push_back({process, kSilent, Version{arrival.host.first_version()},

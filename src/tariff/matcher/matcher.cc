@@ -188,8 +188,9 @@ class Matcher final : public MatcherRole {
   Time surveyed_at_;
   Time reported_at_;
   Time cut_off_at_ = kNever;
-  // The last survey at which it had a way to the coordinators.
+  // The last survey at which it had a way to the coordinators, and the census's generation then.
   Time heard_at_ = kNever;
+  uint64_t generation_ = 0;
   bool left_census_ = false;
 };
 
@@ -327,6 +328,7 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   if (peer.Is(wire::Hello::HOST)) {
     beat.set_leaving(leaving());
     beat.set_unheard_us(heard_at_ == kNever ? -1 : heard_at_ >= surveyed_at_ ? 0 : (now - heard_at_).count());
+    beat.set_generation(generation_);
     // The census drops a matcher that says that it leaves, so no number of hosts must assure its successor.
     if (left_census_ && beat.has_uncapped()) beat.mutable_uncapped()->set_hosts(UINT32_MAX);
     beat.set_ceiling(roster_.ceiling());
@@ -436,6 +438,7 @@ void Matcher::OnTick(Time now) {
     KeepUplinks(now);
     if (IsHeard(now)) heard_at_ = now;
     if (snapshot()) {
+      if (heard_at_ == now) generation_ = GenerationOf(snapshot()->state(), self().region());
       if (roster_.SetCeiling(Ceiling(now))) SendBeats(now);
       roster_.pools().Survey(now);
       trader_.Survey(roster_.views());

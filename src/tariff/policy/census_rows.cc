@@ -37,6 +37,13 @@ const wire::Census* FindCensus(const wire::State& state, const std::string& regi
   return row == state.census().end() ? nullptr : &*row;
 }
 
+uint64_t GenerationOf(const wire::State& state, const std::string& region) {
+  const wire::Census* row = FindCensus(state, region);
+  if (row == nullptr || row->generation() == 0) return 0;
+  // A backup lacks the nodes that joined later.
+  return std::max(row->generation(), state.plan().restored_version());
+}
+
 void OpenCensus(wire::State& state) {
   for (const wire::Policy::Region& region : state.policy().regions()) {
     if (FindCensus(state, region.name()) == nullptr) state.add_census()->set_region(region.name());

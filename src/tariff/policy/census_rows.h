@@ -11,6 +11,9 @@ namespace tariff {
 // Null if there is none.
 const wire::Census* FindCensus(const wire::State& state, const std::string& region);
 
+// The generation that the state gives the region's nodes, or 0.
+uint64_t GenerationOf(const wire::State& state, const std::string& region);
+
 // Gives each region of the policy a row, if it has none.
 void OpenCensus(wire::State& state);
 

@@ -52,6 +52,7 @@ void Retire(const std::string& name, wire::State& state) {
     row.set_most_matchers(row.most_matchers() - std::min<uint64_t>(row.most_matchers(), retired.size()));
     matchers.erase(retired.begin(), retired.end());
     row.set_version(state.version());
+    row.set_generation(state.version());
     if (stand_in) row.clear_doubted_lanes();
     // The silent hosts now pass for replaced, and so go as soon as no other matcher is silent.
     row.clear_most_lanes();

@@ -37,6 +37,16 @@ A longer escrow would lengthen both times alike (`*AMatcherThatIsDownForFiveSeco
 
 A matcher could keep its holding in its machine's memory, as a host does. But its name can run on another machine in between, which that memory would not show. This was not built.
 
+## A quarter of an hour without coordinators
+
+Suppose that the planner gives a silent matcher's floor to others after some time `T`, with no operator. Take a capped fleet whose matchers, hosts and gateways all lose the coordinators at once.
+
+In one run the coordinators are dead. In the other they are cut off, and new matchers, hosts and users start on their side. After `T` the planner gives those the whole cap, and they spend it.
+The old nodes get the same messages in both runs, so they act alike. Whatever they spend after `T` in the first run is therefore overspend in the second. They must stop by `T`, which is 15 minutes (`KnownBugOfLongOutages.*`).
+
+It does not help that the old matchers can all hear each other, since the floor goes to nodes that none of them knows. Nor does a refused connection prove that a coordinator is dead: it may run at another address, or behind a filter that rejects.
+A longer `T` only moves the stop, and strands a lost region's floor for as long. So a fleet can serve without coordinators for ever only if nothing but an operator frees a floor.
+
 ## A host that loses every matcher that it knows
 
 A host's successor may serve without a read if all the matchers that its predecessor named are no newer. So the predecessor cannot take a change from a stranger until it has told one of them, or no successor can rely on them any more.

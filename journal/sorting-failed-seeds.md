@@ -15,7 +15,7 @@ A model read the events near each failure, and the messages of about 20 of them.
 | A slight stall is charged for what a squeeze refuses. | 630179, 630219, 630355, 630387 | [below](#a-rule-of-the-checker-that-is-wrong) |
 
 A smaller one is a host that waits for a sublease while it changes matcher. It keeps the work that a standby sent it until the deadline, and the hedge often finds another such host (630140, 630177).
-We did not mend that.
+We did not mend that. `*AHostThatChangesMatcherUnderACap*` shows it: its refused request goes to three hosts, each of which is between matchers.
 
 ## What changed
 

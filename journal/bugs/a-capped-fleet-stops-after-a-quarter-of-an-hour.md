@@ -6,6 +6,6 @@
 
 **Cause.** A floor ends after 15 minutes, so that a lost region's floor comes free with no operator. A matcher cannot tell dead coordinators from a partition behind which they have freed its floor.
 
-**Fix.** None was tried. Floors that never end would mend this, as the allowances of 0.3.0 did. A lost region's floor would then stay stranded until an operator retired it.
+**Fix.** [None is possible](../limits-of-floors.md#a-quarter-of-an-hour-without-coordinators) while a silent floor comes free by itself. Floors that never end would mend this, as the allowances of 0.3.0 did. A lost region's floor would then stay stranded until an operator retired it.
 
 **Test.** `KnownBugOfLongOutages.*` is expected to fail.

@@ -107,6 +107,43 @@ TEST(KnownBug, HostsThatBeginToStallAreReportedAsTheHardLimitForAMoment) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
 }
 
+// Those that are refused were sent before the pause, and had gone abroad from a full region.
+TEST(KnownBug, RequestsAbroadAreRefusedIfRoutersPauseInEveryRegion) {
+  constexpr std::string_view kFleet = R"(
+      regions.east = { hosts = { gen2 = 2 }, rate = 600, rtt_ms = { west = 100, north = 80 } }
+      regions.west = { hosts = { gen2 = 6 }, rate = 100, rtt_ms = { north = 50 } }
+      regions.north = { hosts = { gen2 = 4 }, rate = 100 })";
+  constexpr std::string_view kPauses = R"(
+      { at_s = 4, do = "pause", role = "router", fraction = 0.5, region = "east" },
+      { at_s = 4, do = "pause", role = "router", fraction = 0.5, region = "west" },
+      { at_s = 4, do = "pause", role = "router", fraction = 0.5, region = "north" })";
+  const bool holds = HoldsOnEverySeed(Script(5s, kFleet, kPauses), [](const Trial& trial) {
+    EXPECT_EQ(trial.Figure("late"), 0);
+    return trial.Unanswered(3750ms, 4s) == 0;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
+}
+
+// The standby sends a host work that can run only once it has a sublease from there.
+TEST(KnownBug, AHostThatChangesMatcherUnderACapKeepsRequestsUntilTheyRunOutOfTime) {
+  const auto refused = [](Scenario scenario) {
+    Trial trial(std::move(scenario));
+    trial.run().RunUntil(4s);
+    trial.engine().Kill(trial.WorkingMatcher());
+    trial.run().Finish();
+    return trial.Unanswered(4s);
+  };
+  Scenario capped =
+      Script(5s, "deadline_ms = 60\nregions.east = { hosts = { gen2 = 10 }, budget = 0.5, rate = 400 }");
+  Scenario uncapped = Script(5s, "deadline_ms = 60\nregions.east = { hosts = { gen2 = 10 }, rate = 400 }");
+  int64_t held = 0;
+  for (uint64_t seed = 1; seed <= 40 && held == 0; ++seed) {
+    capped.seed = uncapped.seed = seed;
+    held = refused(uncapped) == 0 ? refused(capped) : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held, 0), "held");
+}
+
 // A matcher cannot tell a host that stops reading from one that the request has brought down.
 TEST(Reasons, ASoundRequestThatMeetsThreeHostsWhichFallSilentIsNoFailureOfTheRanker) {
   const bool holds = HoldsOnEverySeed(

@@ -5,4 +5,4 @@
 - **Cause.** The floor counted only for the first silent heir. And a new planner held that heir's stored floor down, by the rule for floors that may have been lent.
 - **Fix.** The floor counts for every silent heir, and is stored with each. One run of each case then spent 0.89 and 0.90.
 - **Cost.** With two silent heirs, twice the floor is stranded until they return or are retired.
-- **Test.** `LeaseRules.TheFloorOfARetiredMatcherCountsForEach*`. None of ours shows the second case yet.
+- **Replaced** by [a stored entry](a-retirement-without-a-planner-freed-a-lent-floor.md), which names the tests.

@@ -13,7 +13,9 @@
 **Cost.** A matcher that has both guests and silent hosts lends less until a planner answers.
 
 **Left.** After these fixes, one of 20,000 new seeds of the variant had subleases of 1.03 for a moment, and no second over 1.043. It was not traced.
-One of 9,000 further seeds, which failed before too, has 1.02 (`KnownBugOfLentFloors.*`). A restarted matcher leaves its floor unspent for a silent heir, which holds that floor in its own name.
-The revocation of the wills frees the first before the second has lowered its subleases.
+
+**Mended later.** One of 9,000 further seeds had 1.02 for 20 ms. A restarted matcher left its floor unspent for a silent heir, which held that floor in its own name.
+The revocation of the wills freed the first before the second had lowered its subleases. While live matchers count for more than the cap, the planner now reports a revocation 1.2 s later.
+The test is `LentFloors.*`, and 3,000 new seeds then passed. Waiting until the counts fit was rejected on paper: each of the two floors stays counted until its own wills are revoked, so neither would ever fall.
 
 `model/heirs.pml` still has neither guests nor subleases.

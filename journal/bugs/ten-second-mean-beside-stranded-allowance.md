@@ -32,6 +32,9 @@ A design does the same in both until that second. So if it refuses no baseline u
 To hold 1.01 against a spell of 9 s, it would have to spend under 0.69 of the budget in every second of every run. Against one of 10 s nothing helps. The only other way is to
 refuse 3.5% more of the baselines, in every overload under a divided budget, since a host cannot tell this from one. We keep the promise about baselines.
 
+That other way was tried, with every host's hard limit at 1.01. The test below then kept its mean, but five of the nine tests of deep cuts and crowding failed.
+At least three broke the promise about baselines, and one of those refused 197 requests where it had refused none. It was undone.
+
 Seed 70991 is of this kind: five seconds at 0.99, and then five at 1.04 in which depth runs only in the first. It has 1.015 now.
 
 **Test,** expected to fail: `KnownBug.ARegionBesideStrandedAllowancePassesItsTenSecondMean`.

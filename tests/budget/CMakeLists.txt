@@ -1,1 +1,1 @@
-tariff_test(budget_test tariff_budget tariff_membership)
+tariff_test(budget_test tariff_budget tariff_membership tariff_policy)

@@ -1,6 +1,5 @@
 #include "budget/fleet.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <vector>
@@ -218,13 +217,13 @@ Fleet::Options SplitOptions(uint64_t seed) {
   return options;
 }
 
-TEST(KnownBugOfLentFloors, OneIsSpentTwiceForAMomentOnceItsFirstHoldersWillsAreRevoked) {
+TEST(LentFloors, AreNotSpentTwiceOnceTheirFirstHoldersWillsAreRevoked) {
   constexpr uint64_t kSeed = 201873;
   Fleet fleet(SplitOptions(kSeed));
   RandomSplits(fleet, kSeed);
   fleet.Run(3s);
   EXPECT_LE(fleet.peak_spend(), 1.05);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fleet.peak_leased(), 1 + 1e-6), "peak_leased");
+  EXPECT_LE(fleet.peak_leased(), 1 + 1e-6);
 }
 
 TEST_P(RandomLeaseFaults, NoHeirLendsWhatAnotherDoes) {

@@ -1,14 +1,17 @@
 // Each rule of src/tariff/budget/README.md in a short script, where random faults seldom reach it.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <limits>
 #include <memory>
+#include <utility>
 
 #include "tariff/budget/apportion.h"
 #include "tariff/budget/giver.h"
 #include "tariff/budget/lender.h"
 #include "tariff/budget/spender.h"
+#include "tariff/policy/floors.h"
 
 namespace tariff::budget {
 namespace {
@@ -27,6 +30,13 @@ wire::Floors Listing(std::initializer_list<std::pair<const char*, double>> floor
     listed.mutable_entries()->rbegin()->set_region("east");
   }
   return listed;
+}
+
+wire::Floors Retired(const std::string& matcher, const wire::Floors& floors) {
+  wire::State state;
+  *state.add_caps()->mutable_floors() = floors;
+  Retire(matcher, state);
+  return state.caps(0).floors();
 }
 
 // One cap, with matchers `a` and `b`. At first `a` has it all, half as a floor, and subleases it to its one
@@ -200,7 +210,7 @@ TEST_F(LeaseRules, AFloorThatWasLentCountsForAMatcherThatASuccessorCannotHear) {
   Settle(kEscrowTerm, 0, 0);
   for (const bool retired : {false, true}) {
     Giver successor(now_, {Version{2}, kLongAgo}, CapId(), kCap, Listing({{"a", 0.5}, {"b", 0}}));
-    if (retired) successor.OnVersion(now_, kCap, Listing({{"b", 0}}));
+    if (retired) successor.OnVersion(now_, kCap, Retired("a", Listing({{"a", 0.5}, {"b", 0}})));
     for (int round = 0; round < 3 && !retired; ++round) {
       now_ += kHoldingPeriod;
       Report(a_, successor);
@@ -229,13 +239,14 @@ TEST_F(LeaseRules, SuchAFloorIsNotStoredForThatMatcherWhileItsFirstHolderCanSpen
 
 TEST_F(LeaseRules, TheFloorOfARetiredMatcherCountsUntilItsSilentHeirIsRetiredToo) {
   now_ += kLeaseTerm + kSilence;
-  giver_.OnVersion(now_, kCap, Listing({{"b", 0.5}}));
+  const wire::Floors floors = Retired("a", Listing({{"a", 0.5}, {"b", 0.5}}));
+  giver_.OnVersion(now_, kCap, floors);
   EXPECT_EQ(giver_.Withheld(now_), kCap / 2);
-  giver_.OnVersion(now_, kCap, {});
+  giver_.OnVersion(now_, kCap, Retired("b", floors));
   EXPECT_EQ(giver_.Withheld(now_), 0);
 }
 
-TEST_F(LeaseRules, TheFloorOfARetiredMatcherCountsForEachOfItsSilentHeirs) {
+TEST_F(LeaseRules, TheFloorOfARetiredMatcherCountsOnceWhileAnyOfItsHeirsIsSilent) {
   Lender c = Matcher("c");
   giver_.OnVersion(now_, kCap, Listing({{"a", 0.5}, {"b", 0.5}, {"c", 0}}));
   for (const Time end = now_ + 2s; now_ < end; now_ += 50ms) {
@@ -245,9 +256,45 @@ TEST_F(LeaseRules, TheFloorOfARetiredMatcherCountsForEachOfItsSilentHeirs) {
       grant.matcher() == "c" ? void(c.OnGrant(now_, grant)) : Deliver({grant});
   }
   now_ += kLeaseTerm + kSilence;
-  giver_.OnVersion(now_, kCap, Listing({{"b", 0.5}, {"c", 0}}));
+  giver_.OnVersion(now_, kCap, Retired("a", Listing({{"a", 0.5}, {"b", 0.5}, {"c", 0}})));
+  EXPECT_EQ(giver_.Withheld(now_), kCap / 2);
   PoolOfB(giver_, 2s);
   EXPECT_EQ(giver_.Withheld(now_), kCap / 2);
+}
+
+TEST_F(LeaseRules, TheFloorOfAMatcherThatIsRetiredWhileNobodyPlansCountsUntilItsHeirIsHeard) {
+  wire::Floors floors = Retired("a", Listing({{"a", 0.5}, {"b", 0}}));
+  std::optional<Giver> successor;
+  for (const Version epoch : {Version{2}, Version{3}}) {
+    now_ += kLeaseTerm + kSilence;
+    successor.emplace(now_, Office{epoch, kLongAgo}, CapId(), kCap, floors);
+    EXPECT_EQ(successor->Withheld(now_), kCap / 2);
+    floors = successor->Propose(now_).value_or(floors);
+  }
+  EXPECT_EQ(PoolOfB(*successor, 2s), kCap);
+  EXPECT_EQ(successor->Propose(now_).value_or(floors).entries_size(), 1);
+}
+
+TEST_F(LeaseRules, TheFloorOfARetiredMatcherIsFreeAtOnceIfItsHeirsAreHeard) {
+  ASSERT_EQ(PoolOfB(giver_, kLeaseTerm + kSilence), kCap / 2);
+  giver_.OnVersion(now_, kCap, Retired("a", Listing({{"a", 0.5}, {"b", 0.5}})));
+  EXPECT_EQ(giver_.Withheld(now_), 0);
+}
+
+using KnownBugOfNamesakes = LeaseRules;
+
+// The first `a` is only cut off with its host, but the planner cannot tell that from the loss of their
+// machine.
+TEST_F(KnownBugOfNamesakes, AMatcherInTheNameOfOneThatIsCutOffFreesItsFloor) {
+  Lender first = std::exchange(a_, Matcher("a"));
+  Spender first_host = std::exchange(host_, Spender(16, 3));
+  host_.MoveTo("a");
+  uint64_t session = 0;
+  for (const Time end = now_ + 2 * kLeaseTerm; now_ < end; Settle(50ms, kCap, kCap / 2))
+    session = Beat(first_host, first);
+  const double leased =
+      first.Lease(now_, session, kSublease).lanes() + a_.Lease(now_, session_, kSublease).lanes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(leased, kCap), "leased");
 }
 
 TEST_F(LeaseRules, AHostThatLeavesFreesNothingOnWhichTheOthersSubleasesRest) {

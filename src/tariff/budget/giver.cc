@@ -165,6 +165,8 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
   absl::flat_hash_set<std::string> listed;
   for (const wire::Floors::Entry& entry : floors.entries()) {
     Account& account = Open(entry.matcher());
+    if (entry.matcher().ends_with(kRetired) && entry.floor() != account.entry)
+      CountLegacy(now, entry, account);
     if (entry.floor() < account.entry) LowerUnheard(now, account, entry.floor());
     account.entry = account.stored = entry.floor();
     account.listed_region = entry.region();
@@ -172,21 +174,19 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
     listed.insert(entry.matcher());
     if (entry.heirs().empty()) continue;
     account.successors.assign(entry.heirs().begin(), entry.heirs().end());
+    if (account.legacy) continue;
     account.complete = false;
     account.floor.Clear();
     account.floor.Add(now, entry.floor(), kNever);
   }
-  std::vector<const Account*> retired;
   for (auto& [matcher, account] : accounts_) {
-    if (listed.contains(matcher)) continue;
-    account.stored.reset();
-    retired.push_back(&account);
+    if (!listed.contains(matcher)) account.stored.reset();
   }
-  for (const Account* account : retired) LeaveToSilentHeirs(now, *account);
   std::erase_if(accounts_, [&](const auto& named) {
     const auto& [matcher, account] = named;
     return !listed.contains(matcher) && (account.entry || now > account.echo.heard_at + kLeaseTerm);
   });
+  FreeLegacies(now);
   Stretch(now);
 }
 
@@ -433,6 +433,7 @@ std::vector<wire::Grant> Giver::Grants(Time now) {
   std::vector<wire::Grant> grants;
   // Rule 5.
   if (now >= read_at_ + kTenure || now < office_.since + NoShorter(kTenure)) return grants;
+  FreeLegacies(now);
   Counts counts = Count(now);
   const bool recovering = !counts.Plausible() && Recovering(now);
   double free = 1 - counts.live - counts.silent;
@@ -528,8 +529,7 @@ std::optional<wire::Floors> Giver::Propose(Time now) {
     const double own = std::max(account.FloorCount(now),
                                 account.Live(now) ? std::max(account.floor.At(now), account.aimed_floor) : 0);
     if (counted <= 1 + kRounding || !in_doubt.contains(account.listed_region)) return own;
-    return std::max(account.inherited && !(account.has_legacy && !account.Live(now)) ? 0 : own,
-                    account.entry.value_or(0));
+    return std::max(account.inherited ? 0 : own, account.entry.value_or(0));
   };
   // After a restart of all, nobody is admitted for an escrow's term unless the stored floors fit the cap.
   double all_needed = 0;
@@ -544,7 +544,8 @@ std::optional<wire::Floors> Giver::Propose(Time now) {
   for (auto& [matcher, account] : accounts_) {
     const bool live = account.Live(now);
     const auto is_known = [&](const std::string& heir) { return accounts_.contains(heir); };
-    const bool replaced = !account.successors.empty() && std::ranges::all_of(account.successors, is_known);
+    const bool replaced =
+        !account.legacy && !account.successors.empty() && std::ranges::all_of(account.successors, is_known);
     if (replaced || (now > account.echo.heard_at + kLeaseTerm &&
                      account.Count(now) + account.assured.At(now) + need(account) <= 0 &&
                      !(account.stored && heirs.contains(account.id)))) {

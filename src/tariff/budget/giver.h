@@ -104,9 +104,10 @@ class Giver {
     // By its clock, and no earlier by the giver's.
     int64_t until_us = 0;
     Time until;
-    Time asked_at;
     // Every grant to an heir from this one on carries it, until the heir has taken one.
     uint64_t serial = 0;
+    // When the last heir had.
+    Time taken_at = kNever;
     bool done = false;
   };
   struct Account {
@@ -161,14 +162,15 @@ class Giver {
     double first_entry = 0;
     // Rule 6: what an earlier planner may have granted it of others' stored floors, while it is `inherited`.
     double borrowed = 0;
-    // Its floor includes a retired matcher's, which has no entry any more.
-    bool has_legacy = false;
     // Since when it has been aimed at a floor above the stored one.
     Time unstored_since = kNever;
     // It was listed when this planner took office, and has yet to show what it holds.
     bool inherited = false;
     // If it stands for a cell of release 0.3.0: the matchers whose names show that the old ones have ended.
     std::vector<std::string> successors;
+    // It stands for retired matchers' floors instead. Its `heirs` are those successors that it still waits
+    // for.
+    bool legacy = false;
     // Its name as an heir. The heirs that its wills may name, each with the last grant that did.
     uint32_t id = 0;
     absl::flat_hash_map<uint32_t, uint64_t> heirs;
@@ -242,8 +244,9 @@ class Giver {
   double Covered(Time now, const Account& account) const;
   void OnEstate(Time now, Account& account);
   void PassRevocations(Time now);
-  // A matcher that has been retired has ended, but an heir may still lend its floor.
-  void LeaveToSilentHeirs(Time now, const Account& retired);
+  // Matchers that have been retired have ended, but an heir may still lend their floors until it is heard.
+  void CountLegacy(Time now, const wire::Floors::Entry& entry, Account& account);
+  void FreeLegacies(Time now);
   // The most that heirs can lend to those of its hosts that its last holding does not list.
   double Bequeathed(Time now, const Account& account) const;
   // Fills in what a grant says about heirs.

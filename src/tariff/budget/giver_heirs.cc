@@ -22,7 +22,7 @@ void Giver::OnEstate(Time now, Account& account) {
   } else if (!revocation || revocation->process != holding.process() ||
              revocation->until_us != holding.revokes_us()) {
     const Duration age = std::clamp(account.echo.stamp - FromStamp(holding.revokes_us()), {}, kFloorTerm);
-    revocation = {holding.process(), holding.revokes_us(), now - NoLonger(age), now, serial_ + 1};
+    revocation = {holding.process(), holding.revokes_us(), now - NoLonger(age), serial_ + 1};
   }
   // It has come with the news that frees the lost matcher's floor, so it counts even from a stale holding.
   if (account.brought.At(now) == 0) account.guests.clear();
@@ -63,19 +63,32 @@ void Giver::PassRevocations(Time now) {
       heir.disinherited.emplace_back(owner, revocation.until);
       if (heir.Live(now) && heir.last_serial < revocation.serial) heir.answered = false;
     }
+    if (!revocation.done) continue;
+    // Rule 3. An heir that returns may hold that floor in its own name, and must first lower its subleases.
+    revocation.taken_at = std::min(revocation.taken_at, now);
+    revocation.done = now >= revocation.taken_at + kSilence || Count(now).live <= 1 + kRounding;
     if (revocation.done && account.Live(now)) account.answered = false;
   }
 }
 
-void Giver::LeaveToSilentHeirs(Time now, const Account& retired) {
-  const double floor = retired.FloorCount(now);
-  for (auto& [matcher, heir] : accounts_) {
-    if (floor <= 0 || !heir.stored || heir.Live(now) || !retired.heirs.contains(heir.id)) continue;
-    if (heir.inherited) heir.borrowed += floor;
-    // Lodgers are not among its sessions, but an inherited roll has them.
-    heir.complete &= heir.inherited && retired.inherited;
-    heir.has_legacy = true;
-    heir.floor.Add(now, Within(heir.floor.At(now) + floor, 1), now + NoShorter(kFloorTerm), serial_ + 1);
+void Giver::CountLegacy(Time now, const wire::Floors::Entry& entry, Account& account) {
+  account.legacy = true;
+  account.complete = false;
+  account.floor.Add(now, entry.floor(), now + NoShorter(kFloorTerm));
+  for (const std::string& heir : entry.heirs()) account.heirs[HeirId(heir)] = 0;
+}
+
+void Giver::FreeLegacies(Time now) {
+  for (auto& [name, account] : accounts_) {
+    if (!account.legacy) continue;
+    for (const std::string& successor : account.successors) {
+      const auto heir = accounts_.find(successor);
+      if (heir == accounts_.end() || heir->second.Live(now)) account.heirs.erase(HeirId(successor));
+    }
+    const auto is_awaited = [&](const std::string& heir) { return account.heirs.contains(HeirId(heir)); };
+    if (std::ranges::any_of(account.successors, is_awaited)) continue;
+    account.floor.Clear();
+    account.complete = true;
   }
 }
 

@@ -4,11 +4,46 @@
 #include <cmath>
 #include <map>
 
+#include "tariff/budget/stand_in.h"
 #include "tariff/policy/budgets.h"
 #include "tariff/policy/census_rows.h"
 #include "tariff/policy/named.h"
 
 namespace tariff {
+namespace {
+
+using Entry = wire::Floors::Entry;
+
+bool IsLegacy(const Entry& entry) { return entry.matcher().ends_with(budget::kRetired); }
+
+// A retired floor stays stored while its region has matchers that may be lending it, so that whichever
+// planner comes next counts it until it has heard them.
+void Retire(const std::string& name, wire::Floors& floors) {
+  std::map<std::string, Entry> kept;
+  std::map<std::string, double> legacies;
+  for (const Entry& entry : floors.entries()) {
+    if (!IsLegacy(entry) && !Retires(name, entry.matcher(), entry.region())) {
+      kept[entry.matcher()] = entry;
+    } else if (IsLegacy(entry) || (entry.heirs().empty() && entry.matcher() != StandInName(entry.region()))) {
+      legacies[entry.region()] += entry.floor();
+    }
+  }
+  for (const auto& [region, floor] : legacies) {
+    Entry legacy;
+    legacy.set_matcher(region + std::string(budget::kRetired));
+    legacy.set_region(region);
+    legacy.set_floor(std::min(floor, 1.0));
+    for (const auto& [matcher, entry] : kept) {
+      if (entry.region() == region && entry.heirs().empty() && matcher != StandInName(region))
+        legacy.add_heirs(matcher);
+    }
+    if (floor > 0 && !legacy.heirs().empty()) kept[legacy.matcher()] = legacy;
+  }
+  floors.clear_entries();
+  for (auto& [matcher, entry] : kept) *floors.add_entries() = std::move(entry);
+}
+
+}  // namespace
 
 std::vector<HeldFloor> HeldFloors(const wire::State& state) {
   const wire::Policy& policy = state.policy();
@@ -18,6 +53,7 @@ std::vector<HeldFloor> HeldFloors(const wire::State& state) {
     const double lanes =
         caps[PlaceOf(policy.regions(), cap.region()).value_or(policy.regions_size())].value_or(0);
     for (const wire::Floors::Entry& entry : cap.floors().entries()) {
+      if (IsLegacy(entry)) continue;
       HeldFloor& held =
           by_name.try_emplace(entry.matcher(), HeldFloor{entry.matcher(), entry.region(), HUGE_VAL})
               .first->second;
@@ -35,13 +71,7 @@ bool Retires(const std::string& name, const std::string& matcher, const std::str
 }
 
 void Retire(const std::string& name, wire::State& state) {
-  for (wire::Cap& cap : *state.mutable_caps()) {
-    auto& entries = *cap.mutable_floors()->mutable_entries();
-    const auto retired = [&](const wire::Floors::Entry& entry) {
-      return Retires(name, entry.matcher(), entry.region());
-    };
-    entries.erase(std::remove_if(entries.begin(), entries.end(), retired), entries.end());
-  }
+  for (wire::Cap& cap : *state.mutable_caps()) Retire(name, *cap.mutable_floors());
   for (wire::Census& row : *state.mutable_census()) {
     auto& matchers = *row.mutable_matchers();
     const auto retired = std::ranges::remove_if(matchers, [&](const wire::Census::Matcher& matcher) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/budget/stand_in.h"
 #include "tariff/policy/budgets.h"
 #include "tariff/policy/census_rows.h"
 #include "tariff/policy/named.h"
@@ -132,7 +133,9 @@ std::vector<std::string> FormerMatchers(const wire::State& state) {
 
 void RescaleFormerAllowances(const wire::Policy& before, wire::State& after) {
   for (wire::Cap& cap : *after.mutable_caps()) {
-    const auto is_former = [](const wire::Floors::Entry& entry) { return !entry.heirs().empty(); };
+    const auto is_former = [](const wire::Floors::Entry& entry) {
+      return !entry.heirs().empty() && !entry.matcher().ends_with(budget::kRetired);
+    };
     if (std::ranges::none_of(cap.floors().entries(), is_former)) continue;
     const double was = LanesOf(cap, before);
     const double whole = LanesOf(cap, after.policy());

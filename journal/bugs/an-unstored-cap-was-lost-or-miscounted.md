@@ -14,4 +14,4 @@
 **Tests.** `OverdueCapOfThreeRegions.*`, `OverdueCap.BindsUnderRoutersThatAllRestart*`, `OverdueCap.IsMadeUpFor*`, `StaleCensus.*`.
 
 **Still open.** Coordinators that all restart [forget hosts that the store never counted](../census.md#what-is-still-missed).
-The same check saw 49% of one product refused, since its two hosts got no more than an equal share: `KnownBugOfOverdueCapsForProducts.*`. No fix has been tried.
+The same check saw 49% of one product refused, since its two hosts got no more than an equal share: `KnownBugOfOverdueCapsForProducts.*`. That is [mended within a matcher](making-up-for-a-timed-cap-went-wrong.md).

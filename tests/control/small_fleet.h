@@ -16,15 +16,17 @@ using Kind = lab::Node::Kind;
 // Two simulated regions under load, with two coordinators each.
 class SmallFleet : public testing::Test {
  protected:
-  explicit SmallFleet(const std::string& settings = "", const lab::sim::Options& options = Options())
-      : run_(Scenario(settings), options) {
+  explicit SmallFleet(const std::string& settings = "", const lab::sim::Options& options = Options(),
+                      int rate = 100)
+      : run_(Scenario(settings, rate), options) {
     RunFor(3s);
   }
 
-  static lab::Scenario Scenario(const std::string& settings) {
-    return lab::ParseScenario("seed = 1\nduration_s = 900\n" + settings +
-                              "\nregions.east = { hosts = { gen2 = 3 }, rate = 100, rtt_ms = { west = 20 } }"
-                              "\nregions.west = { hosts = { gen2 = 3 }, rate = 100 }")
+  // The rate is each region's.
+  static lab::Scenario Scenario(const std::string& settings, int rate = 100) {
+    const std::string region = "hosts = { gen2 = 3 }, rate = " + std::to_string(rate);
+    return lab::ParseScenario("seed = 1\nduration_s = 900\n" + settings + "\nregions.east = { " + region +
+                              ", rtt_ms = { west = 20 } }\nregions.west = { " + region + " }")
         .value();
   }
   static lab::sim::Options Options() {

@@ -9,6 +9,7 @@
 
 #include "control/small_fleet.h"
 #include "tariff/admin/receipts.h"
+#include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
 namespace {
@@ -25,9 +26,9 @@ class WallClocks : public SmallFleet {
     std::map<std::string, int64_t> errors;
   };
 
-  explicit WallClocks(const std::string& settings = "",
+  explicit WallClocks(const std::string& settings = "", int rate = 100,
                       const std::shared_ptr<Clocks>& clocks = std::make_shared<Clocks>())
-      : SmallFleet(settings, WithClocks(clocks)), clocks_(clocks) {
+      : SmallFleet(settings, WithClocks(clocks), rate), clocks_(clocks) {
     clocks_->run = &run_;
     RunFor(1s);
   }
@@ -124,13 +125,27 @@ TEST_F(WallClocks, OnlyAPromptRequestPassesAChangeThatDoesNotConcernIt) {
 // The parameter is the fleet's budget, which is divided or not.
 class OverdueCap : public WallClocks, public testing::WithParamInterface<double> {
  protected:
-  explicit OverdueCap(const std::string& settings = "") : WallClocks(settings) {}
+  explicit OverdueCap(const std::string& settings = "", int rate = 100) : WallClocks(settings, rate) {}
 
   double LanesSpentIn(Duration time) {
     const double before = Metric(Kind::kHost, "tariff_host_spend_seconds_total");
     RunFor(time);
     return (Metric(Kind::kHost, "tariff_host_spend_seconds_total") - before) / Seconds(time);
   }
+  double RefusalsIn(Duration time) {
+    const double before = Metric(Kind::kGateway, "tariff_gateway_refusals_total");
+    RunFor(time);
+    return Metric(Kind::kGateway, "tariff_gateway_refusals_total") - before;
+  }
+  void BeginBesideADeadWest() {
+    for (const Kind kind : {Kind::kMatcher, Kind::kHost}) {
+      for (const NodeId node : run_.fleet().layout().Find(kind, West())) engine().Kill(node);
+    }
+    ASSERT_TRUE(SetCap(kNoon, TrueTime() + 5, 0).has_changed());
+    for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
+    RunFor(5s);
+  }
+  int West() { return *store().newest()->FindRegion("west"); }
   void CutOffRoutersOf(int region) {
     std::set<NodeId> away;
     for (const Kind kind : {Kind::kMatcher, Kind::kGateway, Kind::kHost})
@@ -252,16 +267,94 @@ TEST_F(OverdueCap, IsMadeUpForWhereARegionNeverHeardOfItButCostsNoBaselines) {
   EXPECT_EQ(Metric(Kind::kGateway, "tariff_gateway_refusals_total"), refusals);
 }
 
-TEST_F(OverdueCap, CostsNoBaselinesThoughADeadRegionCouldSpendAllOfIt) {
-  for (const Kind kind : {Kind::kMatcher, Kind::kHost}) {
-    for (const NodeId node : run_.fleet().layout().Find(kind, 1)) engine().Kill(node);
+// West never hears of a cap that starts in 5 s, and the store is down.
+class OverdueCapBesideAnUninformedRegion : public OverdueCap {
+ protected:
+  OverdueCapBesideAnUninformedRegion() {
+    CutOffRoutersOf(1);
+    RunFor(2s);
+    share_ = 0.65;
+    EXPECT_TRUE(SetCap(kNoon, TrueTime() + 5, TrueTime() + 16).has_changed());
+    Kill(Kind::kStore);
   }
-  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 5, 0).has_changed());
+  void Kill(Kind kind) {
+    for (const NodeId node : All(kind)) engine().Kill(node);
+  }
+  void ExpectCapKept() {
+    const double refusals = Metric(Kind::kGateway, "tariff_gateway_refusals_total");
+    EXPECT_THAT(LanesSpentIn(2s), testing::AllOf(testing::Gt(3), testing::Le(1.05 * 6 * share_)));
+    EXPECT_EQ(Metric(Kind::kGateway, "tariff_gateway_refusals_total"), refusals);
+  }
+};
+
+TEST_F(OverdueCapBesideAnUninformedRegion, IsMadeUpForUntilItsEndThoughTheCoordinatorsFail) {
+  RunFor(6s);
+  Kill(Kind::kCoordinator);
+  RunFor(3s);
+  ExpectCapKept();
+  RunFor(6s);
+  EXPECT_GT(LanesSpentIn(2s), 1.05 * 6 * share_);
+}
+
+TEST_F(OverdueCapBesideAnUninformedRegion, IsMadeUpForThoughTheyFailBeforeItsStartAndMatchersRestart) {
+  RunFor(1s);
+  Kill(Kind::kCoordinator);
+  for (const NodeId matcher : run_.fleet().layout().Find(Kind::kMatcher, 0)) {
+    RunFor(2s);
+    Restart({matcher});
+  }
+  RunFor(5s);
+  ExpectCapKept();
+}
+
+TEST_F(OverdueCap, CostsNoBaselinesThoughADeadRegionCouldSpendAllOfIt) {
+  BeginBesideADeadWest();
+  EXPECT_EQ(RefusalsIn(4s), 0);
+}
+
+// A baseline takes 12 ms, and the dead region could spend all of the cap.
+class OverdueCapOfSlowHosts : public OverdueCap {
+ protected:
+  OverdueCapOfSlowHosts(int lanes, int rate)
+      : OverdueCap("classes.gen2 = { speed = { light = 0.25, medium = 1, large = 1, rerank = 1 }, lanes = " +
+                       std::to_string(lanes) + " }",
+                   rate) {
+    share_ = 0.3;
+    BeginBesideADeadWest();
+  }
+};
+struct OverdueCapOfAQuietFleet : OverdueCapOfSlowHosts {
+  OverdueCapOfAQuietFleet() : OverdueCapOfSlowHosts(/*lanes=*/1, /*rate=*/2) {}
+};
+struct OverdueCapOfManyLanes : OverdueCapOfSlowHosts {
+  OverdueCapOfManyLanes() : OverdueCapOfSlowHosts(/*lanes=*/32, /*rate=*/100) {}
+};
+
+TEST_F(OverdueCapOfAQuietFleet, LeavesEachHostEnoughForOneBaseline) { EXPECT_EQ(RefusalsIn(10s), 0); }
+
+TEST_F(OverdueCapOfManyLanes, GivesDepthNoneOfWhatIsKeptForBaselines) {
+  EXPECT_LE(LanesSpentIn(2s), 1.3 * 200 * 0.012);
+}
+
+TEST_F(OverdueCap, CountsARegionThatIsCutOffThoughItsDeadStandbyWasRetired) {
+  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 9, 0).has_changed());
+  RunFor(1s);
+  const NodeId standby =
+      std::ranges::min(run_.fleet().layout().Find(Kind::kMatcher, West()), {}, [&](NodeId node) {
+        lab::sim::Metrics metrics;
+        run_.fleet().role(node)->Collect(metrics);
+        return metrics.Sum("tariff_matcher_attached_hosts");
+      });
+  wire::AdminRequest request;
+  request.mutable_change()->mutable_retire()->add_names(
+      dynamic_cast<const MeshRole&>(*run_.fleet().role(standby)).self().name());
+  engine().Kill(standby);
+  CutOffRoutersOf(West());
+  RunFor(4s);
+  ASSERT_TRUE(Ask(request).has_changed());
   for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
   RunFor(5s);
-  const double refusals = Metric(Kind::kGateway, "tariff_gateway_refusals_total");
-  RunFor(4s);
-  EXPECT_EQ(Metric(Kind::kGateway, "tariff_gateway_refusals_total"), refusals);
+  EXPECT_LE(LanesSpentIn(2s), 1.05 * 3);
 }
 
 // Two of east's three hosts are not in the census, the store is down, and a cap of 3 lanes starts in 8 s.
@@ -325,44 +418,47 @@ TEST_F(KnownBugOfOverdueCaps, OneThatHasBegunOutlastsItsEndWhileTheStoreIsDown) 
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(lanes, 3.6), "lanes");
 }
 
-TEST_F(KnownBugOfOverdueCaps, MakingUpEndsWithTheCoordinators) {
-  CutOffRoutersOf(1);
-  RunFor(2s);
-  share_ = 0.65;
-  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 5, 0).has_changed());
-  for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
-  RunFor(6s);
-  for (const NodeId coordinator : All(Kind::kCoordinator)) engine().Kill(coordinator);
-  RunFor(3s);
-  const double lanes = LanesSpentIn(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lanes, 1.05 * 6 * share_), "lanes");
-}
-
-// One host holds `ads`, whose baselines need more than an equal share of the cap.
-class KnownBugOfOverdueCapsForProducts : public OverdueCap {
- protected:
-  KnownBugOfOverdueCapsForProducts()
-      : OverdueCap(R"(
+// Only the class `rare` holds `ads`, and only a third region has those `hosts`.
+std::string WithAds(const std::string& hosts) {
+  return R"(
       products.feed = { salt = 1 }
       products.ads = { salt = 2 }
       surfaces.home = { product = "feed", share = 0.5, value_median = 1, value_sigma = 0.9 }
       surfaces.ads = { product = "ads", share = 0.5, value_median = 1, value_sigma = 0.9 }
       classes.gen2 = { lanes = 1, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["feed"] }
       classes.rare = { lanes = 1, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["ads"] }
-      regions.zone = { hosts = { rare = 1 }, rate = 100, rtt_ms = { east = 2, west = 2 } })") {}
+      regions.zone = { rate = 100, rtt_ms = { east = 2, west = 2 }, hosts = )" +
+         hosts + " }";
+}
+
+// The hosts of `ads` are far busier than the mean.
+class OverdueCapForProducts : public OverdueCap {
+ protected:
+  OverdueCapForProducts() : OverdueCap(WithAds("{ gen2 = 10, rare = 2 }")) {
+    share_ = 0.2;
+    BeginBesideADeadWest();
+  }
+};
+
+TEST_F(OverdueCapForProducts, GivesABusyOneWhatAnothersBaselinesLeave) {
+  // Of 450. West's hosts may be spending 3 lanes.
+  EXPECT_LT(RefusalsIn(3s), 45);
+  EXPECT_LE(LanesSpentIn(1s), 0.2 * 18 / 2);
+}
+
+// One host holds `ads`, whose baselines need more than an equal share of the cap, and its matcher has no
+// other.
+class KnownBugOfOverdueCapsForProducts : public OverdueCap {
+ protected:
+  KnownBugOfOverdueCapsForProducts() : OverdueCap(WithAds("{ rare = 1 }")) {}
 };
 
 TEST_F(KnownBugOfOverdueCapsForProducts, OneIsRefusedBesideAnothersDepthWhileTheStoreIsDown) {
   share_ = 0.3;
   ASSERT_TRUE(SetCap(kNoon, TrueTime() + 5, 0).has_changed());
   for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
-  const auto refused_in = [&](Duration span) {
-    const double before = Metric(Kind::kGateway, "tariff_gateway_refusals_total");
-    RunFor(span);
-    return Metric(Kind::kGateway, "tariff_gateway_refusals_total") - before;
-  };
-  ASSERT_EQ(refused_in(2s), 0);
-  const double refused = refused_in(5s);
+  ASSERT_EQ(RefusalsIn(2s), 0);
+  const double refused = RefusalsIn(5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(refused, 20), "refused");
 }
 

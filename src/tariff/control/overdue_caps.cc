@@ -20,11 +20,6 @@ constexpr double kStep = 0.02;
 // A second, for each lane. A share that fits only the mean of a trickle is too thin for any one request.
 constexpr double kSpareBaselines = 4;
 
-void Append(double lanes, LaneTotals& totals) {
-  totals.regions.push_back(lanes);
-  totals.fleet += lanes;
-}
-
 }  // namespace
 
 void OverdueCaps::Region::NoteLive(Time now, double lanes) {
@@ -44,9 +39,10 @@ std::vector<OverdueCaps::Heard> OverdueCaps::Hear(Time now, const Snapshot& snap
     Heard& heard = regions[*region];
     heard.any_matcher = true;
     const wire::Census* row = FindCensus(snapshot.state(), report->region());
-    if (row != nullptr && Named(row->matchers(), report->matcher()) != nullptr &&
-        report->version() >= snapshot.state().change().version())
-      ++heard.informed_matchers;
+    if (row != nullptr && Named(row->matchers(), report->matcher()) != nullptr) {
+      ++heard.counted_matchers;
+      if (report->version() >= snapshot.state().change().version()) ++heard.informed_matchers;
+    }
     const auto& yields = snapshot.plan().regions(*region).baseline_yields();
     for (const wire::CellReport::Pool& pool : report->pools()) {
       const std::optional<int> hardware = snapshot.FindClass(pool.hardware());
@@ -86,17 +82,21 @@ void OverdueCaps::Update(Time now, const wire::FleetTime& time, const Snapshot& 
     for (const double region : count.working.regions) stated_.push_back(static_cast<float>(region));
     stated_.push_back(static_cast<float>(count.working.fleet));
   }
-  ceilings_ = CeilingsForOverdueCaps(time, policy, count.working);
-  const std::vector<double> rates = demand.Rates();
-  if (count.room <= 0) return;
-  const double baselines =
-      (budget::kHeadroom * std::reduce(rates.begin(), rates.end()) + kSpareBaselines * count.heard.fleet) /
-      count.room;
-  MakeUp(time, policy, count, kStep * std::ceil(baselines / kStep));
+  absence_.Clear();
+  if (!count.absence.regions().empty() && count.room > 0) {
+    const std::vector<double> rates = demand.Rates();
+    const double baselines =
+        (budget::kHeadroom * std::reduce(rates.begin(), rates.end()) + kSpareBaselines * count.heard) /
+        count.room;
+    absence_ = count.absence;
+    absence_.set_least_ceiling(static_cast<float>(kStep * std::ceil(baselines / kStep)));
+  }
+  ceilings_ = CeilingsForOverdueCaps(time, policy, count.working, absence_);
 }
 
 OverdueCaps::Count OverdueCaps::Recount(Time now, const Snapshot& snapshot, const std::vector<Heard>& heard) {
   Count count;
+  double known = 0;
   for (int index = 0; index < std::ssize(regions_); ++index) {
     Region& region = regions_[index];
     const Heard& its = heard[index];
@@ -105,28 +105,26 @@ OverdueCaps::Count OverdueCaps::Recount(Time now, const Snapshot& snapshot, cons
         (its.any_matcher && (row == nullptr || its.informed_matchers == row->matchers_size())) ||
         (row != nullptr && row->reached() >= change_);
     region.NoteLive(now, its.live);
-    const double silent = std::max(region.most_lanes - its.live, 0.0);
-    Append(its.usable, count.heard);
-    Append(silent, count.silent);
-    Append(its.usable + silent, count.working);
-    Append(silent > 0 ? region.most_lanes : counted_.regions[index], count.known_to_silent);
+    // Hosts that pass for replaced, as all do after a retirement, can still spend beside a silent matcher.
+    const bool misses_matchers = row != nullptr && its.counted_matchers < row->matchers_size();
+    const double lanes = std::max(region.most_lanes, misses_matchers ? static_cast<double>(row->lanes()) : 0);
+    const double silent = std::max(lanes - its.live, 0.0);
+    count.heard += its.usable;
+    count.working.fleet += count.working.regions.emplace_back(its.usable + silent);
     count.room += its.room;
+    wire::Absence::Region& absent = *count.absence.add_regions();
+    absent.set_heard_lanes(static_cast<float>(its.usable));
+    absent.set_silent_lanes(static_cast<float>(silent));
+    // Hosts that are cut off know of none that have joined elsewhere since.
+    absent.set_known_lanes(static_cast<float>(silent > 0 ? region.most_lanes : counted_.regions[index]));
+    absent.set_informed(region.informed);
+    known += absent.known_lanes();
   }
+  const auto takes_more = [&](const wire::Absence::Region& region) {
+    return region.silent_lanes() > 0 && (!region.informed() || known < count.working.fleet);
+  };
+  if (std::ranges::none_of(count.absence.regions(), takes_more)) count.absence.Clear();
   return count;
-}
-
-void OverdueCaps::MakeUp(const wire::FleetTime& time, const wire::Policy& policy, const Count& count,
-                         double least) {
-  const std::map<std::string, float> theirs = CeilingsForOverdueCaps(time, policy, count.known_to_silent);
-  LaneTotals taken;
-  for (int index = 0; index < policy.regions_size(); ++index) {
-    const auto own = regions_[index].informed ? theirs.find(policy.regions(index).name()) : theirs.end();
-    Append(count.silent.regions[index] * (own != theirs.end() ? own->second : policy.host_budget()), taken);
-  }
-  for (const auto& [region, left] : CeilingsForOverdueCaps(time, policy, count.heard, taken)) {
-    if (ceilings_.contains(region))
-      ceilings_[region] = std::min(ceilings_[region], std::max(left, static_cast<float>(least)));
-  }
 }
 
 void OverdueCaps::FillBeat(Time now, const std::string& region, wire::Beat& beat) const {
@@ -134,6 +132,7 @@ void OverdueCaps::FillBeat(Time now, const std::string& region, wire::Beat& beat
   beat.set_fleet_ms((now - *epoch_) / std::chrono::milliseconds(1));
   if (ceilings_.contains(region)) beat.set_ceiling(ceilings_.at(region));
   beat.mutable_working_lanes()->Assign(stated_.begin(), stated_.end());
+  if (!absence_.regions().empty()) *beat.mutable_absence() = absence_;
 }
 
 }  // namespace tariff

@@ -32,7 +32,8 @@ class OverdueCaps {
     // The baselines a second that those can answer.
     double room = 0;
     bool any_matcher = false;
-    // Of the census's matchers, those that have the last change.
+    // Of the census's matchers: those that report, and those that have the last change.
+    int counted_matchers = 0;
     int informed_matchers = 0;
   };
   // What it has seen of one region under this version.
@@ -46,20 +47,17 @@ class OverdueCaps {
     void NoteLive(Time now, double lanes);
   };
   struct Count {
-    // Those that can get work, those that are no longer heard, and both.
-    LaneTotals heard;
-    LaneTotals silent;
+    // Those that can get work, and those together with the ones that are no longer heard.
+    double heard = 0;
     LaneTotals working;
-    // Hosts that are cut off know of none that have joined elsewhere since.
-    LaneTotals known_to_silent;
+    // Empty unless silent hosts may take more than an equal share.
+    wire::Absence absence;
     double room = 0;
   };
 
   static std::vector<Heard> Hear(Time now, const Snapshot& snapshot, const ReportBook& reports);
   void Adopt(const Snapshot& snapshot);
   Count Recount(Time now, const Snapshot& snapshot, const std::vector<Heard>& heard);
-  // Lowers the ceilings, but not below `least`.
-  void MakeUp(const wire::FleetTime& time, const wire::Policy& policy, const Count& count, double least);
 
   Version version_{};
   uint64_t change_ = 0;
@@ -67,8 +65,9 @@ class OverdueCaps {
   std::vector<Region> regions_;
   // When the fleet's time was 0.
   std::optional<Time> epoch_;
-  // As in `Beat.working_lanes`.
+  // As in `Beat.working_lanes` and `Beat.absence`.
   std::vector<float> stated_;
+  wire::Absence absence_;
   std::map<std::string, float> ceilings_;
 };
 

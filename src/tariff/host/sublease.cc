@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kLeaseSlack = FromMillis(50);
 // A move takes one sublease, and a trip to the planner. A host that has had no answer for so long gives up.
 constexpr Duration kUnanswered = 2 * kShortLease;
+// A matcher has missed a silent host by then, and has told the others their new ceilings.
+constexpr Duration kMissed = budget::kSilence + 2 * kBeatPeriod;
 // Unlike kNever, it leaves room for arithmetic.
 constexpr Time kNoLapse = Time(-kLongAgo.time_since_epoch());
 
@@ -54,7 +56,7 @@ class Sublease final : public Allowance {
       if (show_at_ != kNever) show_at_ = std::max(now, spender_.moves_at());
       if (message.beat().urgent()) Show(now, {});
     }
-    if (message.has_beat() && matcher.hello.name() == spender_.matcher()) Heed(now, message.beat().ceiling());
+    if (message.has_beat() && matcher.hello.name() == spender_.matcher()) Heed(now, message.beat());
     if (message.has_sublease() && Take(now, matcher, message.sublease())) scheduler_.Advance(now);
     return false;
   }
@@ -78,7 +80,8 @@ class Sublease final : public Allowance {
   bool capped() const { return capped_since_ != Version{}; }
   bool Warm(Time now) const { return now >= lanes().usable_from(); }
   double HighestAllowance() const { return stated_part_ * std::min(host_budget_, ceiling_); }
-  void Heed(Time now, float ceiling);
+  void Heed(Time now, const wire::Beat& beat);
+  void KeepForBaselines(Time now);
   // Sets the meters by all that it now knows.
   void Reset(Time now);
   void Show(Time now, Duration wish);
@@ -103,6 +106,7 @@ class Sublease final : public Allowance {
   // The matcher that has yet to hear that the host has left, and when the new session can begin.
   std::string left_;
   Time show_at_ = kNever;
+  Time moved_at_ = kLongAgo;
   LinkId shown_on_{};
   Time shown_at_ = kLongAgo;
   // The last one, and a version that its giver had reached.
@@ -120,6 +124,9 @@ class Sublease final : public Allowance {
   double host_budget_ = 0;
   // Its matcher's `Beat.ceiling`, or 1.
   double ceiling_ = 1;
+  // The parts of that, and of its sublease, that only baselines may use.
+  double ceiling_for_baselines_ = 0;
+  double leased_for_baselines_ = 0;
   // The part of its lanes that the policy states.
   double stated_part_ = 0;
 
@@ -149,7 +156,8 @@ bool Sublease::Adopt(Time now, const Snapshot& snapshot) {
   stated_part_ = std::min(stated_lanes / lanes().count(), 1.0);
   // Baselines may overdraw any host outside overload, while budget is stranded under any region's cap.
   lanes().KeepDebts(capped() || !snapshot.state().caps().empty());
-  if (!capped()) lanes().KeepForBaselines(now, 0);
+  if (!capped()) leased_for_baselines_ = 0;
+  KeepForBaselines(now);
   if (!Warm(now)) {
     // A predecessor may have run ahead of the host budget as far as a window allows, or of a sublease.
     const Duration lead = std::max(FromSeconds(Seconds(kWindow) * (1 - kWindowLimit * HighestAllowance())),
@@ -162,8 +170,16 @@ bool Sublease::Adopt(Time now, const Snapshot& snapshot) {
   return region && hardware;
 }
 
-void Sublease::Heed(Time now, float ceiling) {
-  const double stated = ceiling > 0 ? ceiling : 1;
+void Sublease::KeepForBaselines(Time now) {
+  lanes().KeepForBaselines(now, std::max(leased_for_baselines_, ceiling_for_baselines_));
+}
+
+void Sublease::Heed(Time now, const wire::Beat& beat) {
+  const double for_baselines = budget::Within(beat.sublease().baselines_only(), 1);
+  if (std::exchange(ceiling_for_baselines_, for_baselines) != for_baselines) KeepForBaselines(now);
+  // Until its former matcher has missed it, other hosts may be spending what it gave up there.
+  const double most = now < moved_at_ + kMissed ? ceiling_ : 1;
+  const double stated = beat.ceiling() > 0 ? std::min<double>(beat.ceiling(), most) : most;
   if (std::exchange(ceiling_, stated) != stated && version_ != Version{}) Reset(now);
 }
 
@@ -176,6 +192,7 @@ void Sublease::Reset(Time now) {
 void Sublease::MoveTo(Time now, const membership::Place& place) {
   if (show_at_ == kNever) left_ = spender_.matcher();
   spender_.MoveTo(place);
+  moved_at_ = now;
   if (std::optional<wire::Session> request = spender_.CheckOut(now)) Send(now, spender_.heir(), *request);
   show_at_ = std::max(now, spender_.moves_at());
   give_up_at_ = std::min(give_up_at_, std::max(now, spender_.until()) + kUnanswered);
@@ -234,7 +251,8 @@ bool Sublease::Take(Time now, const Peer& matcher, const wire::Sublease& lease) 
   giver_ = matcher.link;
   giver_version_ = matcher.offered;
   if (!capped()) return false;
-  lanes().KeepForBaselines(now, budget::Within(lease.baselines_only(), 1));
+  leased_for_baselines_ = budget::Within(lease.baselines_only(), 1);
+  KeepForBaselines(now);
   const double before = lanes().allowance();
   for (const double allowance : {std::min(before, Share(step->gap)), Share(step->lanes)}) {
     if (allowance != lanes().allowance()) Set(now, allowance);

@@ -185,6 +185,7 @@ class Matcher final : public MatcherRole {
   Time told_to_stop_at_ = kNever;
   Time drain_at_ = kNever;
   Time started_at_;
+  float depth_ceiling_ = 0;
   Time surveyed_at_;
   Time reported_at_;
   Time cut_off_at_ = kNever;
@@ -331,7 +332,9 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
     beat.set_generation(generation_);
     // The census drops a matcher that says that it leaves, so no number of hosts must assure its successor.
     if (left_census_ && beat.has_uncapped()) beat.mutable_uncapped()->set_hosts(UINT32_MAX);
-    beat.set_ceiling(roster_.ceiling());
+    beat.set_ceiling(roster_.CeilingOf(peer.link));
+    if (depth_ceiling_ > 0 && depth_ceiling_ < beat.ceiling())
+      beat.mutable_sublease()->set_baselines_only(1 - depth_ceiling_ / beat.ceiling());
     vows_.Answer(now, started_at_, peer.beat, beat);
     orders_.StateTenants(peer, beat);
     if (hosts_.attached() == 0 && !hosts_.stands_by_for().empty())
@@ -439,7 +442,8 @@ void Matcher::OnTick(Time now) {
     if (IsHeard(now)) heard_at_ = now;
     if (snapshot()) {
       if (heard_at_ == now) generation_ = GenerationOf(snapshot()->state(), self().region());
-      if (roster_.SetCeiling(Ceiling(now))) SendBeats(now);
+      depth_ceiling_ = DepthCeiling(now);
+      if (roster_.SetCeiling(now, Ceiling(now), books_.needs())) SendBeats(now);
       roster_.pools().Survey(now);
       trader_.Survey(roster_.views());
       orders_.Survey(now);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/container/flat_hash_set.h"
+#include "tariff/matcher/ceilings.h"
 
 namespace tariff {
 namespace {
@@ -24,9 +25,9 @@ void Roster::TakeShare(Place place) {
   uint32_t lanes = snapshot_->policy().classes(pools_[place.first].hardware).lanes();
   if (member.peer != nullptr && member.peer->hello.lanes() > 0)
     lanes = std::min(lanes, member.peer->hello.lanes());
-  const double most = member.uncounted_until ? 0
-                                             : lanes * std::min(snapshot_->policy().host_budget(),
-                                                                ceiling_ > 0 ? ceiling_ : 1.0);
+  const double ceiling =
+      std::min(snapshot_->policy().host_budget(), member.ceiling > 0 ? member.ceiling : 1.0);
+  const double most = member.uncounted_until ? 0 : lanes * ceiling;
   member.most = most;
   if (!capped_ && member.peer != nullptr) member.share = most;
   host.lanes = static_cast<float>(lanes);
@@ -37,11 +38,39 @@ void Roster::TakeShare(Place place) {
   market_.StandingOf(member.id).permitted = member.permitted;
 }
 
-bool Roster::SetCeiling(float ceiling) {
-  if (std::exchange(ceiling_, ceiling) == ceiling) return false;
-  for (const auto& [link, place] : places_) TakeShare(place);
-  ++revision_;
-  return true;
+bool Roster::SetCeiling(Time now, float ceiling, const PoolNeeds& needs) {
+  bool changed = std::exchange(ceiling_, ceiling) != ceiling;
+  if (!changed && ceiling == 0) return false;
+  const auto set = [&](Place place, float own) {
+    if (std::exchange(At(place).ceiling, own) == own) return;
+    TakeShare(place);
+    changed = true;
+  };
+  std::vector<Place> sharing;
+  std::vector<CeilingHost> hosts;
+  for (int index = 0; index < class_count(); ++index) {
+    for (Place place{index, 0}; place.second < SlotsOf(index); ++place.second) {
+      const Member& member = At(place);
+      if (member.peer == nullptr) continue;
+      if (ceiling > 0 && member.own && member.permitted) {
+        sharing.push_back(place);
+        hosts.push_back(
+            {PoolAt(place), View(place).lanes, View(place).usable && !member.attendance.Silent(now)});
+      } else {
+        set(place, ceiling);
+      }
+    }
+  }
+  const std::vector<float> spread =
+      SpreadCeiling(ceiling, snapshot_->policy().host_budget(), hosts, needs.Of(market_.products()));
+  for (size_t host = 0; host < spread.size(); ++host) set(sharing[host], spread[host]);
+  if (changed) ++revision_;
+  return changed;
+}
+
+float Roster::CeilingOf(LinkId link) const {
+  const std::optional<Place> place = PlaceOf(link);
+  return place ? At(*place).ceiling : ceiling_;
 }
 
 void Roster::Leave(Time now, const Peer& peer) {

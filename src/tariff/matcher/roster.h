@@ -11,6 +11,7 @@
 #include "tariff/matcher/busy_lanes.h"
 #include "tariff/matcher/crews.h"
 #include "tariff/matcher/meter_lead.h"
+#include "tariff/matcher/pool_needs.h"
 #include "tariff/matcher/pools.h"
 #include "tariff/matcher/ranker_record.h"
 #include "tariff/matcher/speeds.h"
@@ -29,9 +30,9 @@ class Roster {
   // the links of the hosts that no longer belong.
   std::vector<LinkId> AdoptRegion(Time now, const SnapshotPtr& snapshot, std::optional<int> region,
                                   bool drained);
-  // As in `Beat.ceiling`. Returns whether it has changed.
-  bool SetCeiling(float ceiling);
-  float ceiling() const { return ceiling_; }
+  // As in `Beat.ceiling`. Returns whether any host's has changed.
+  bool SetCeiling(Time now, float ceiling, const PoolNeeds& needs);
+  float CeilingOf(LinkId link) const;
   // Adds the host, unless it is there. Only those that are the matcher's `own` count in its reports.
   void Enrol(Time now, Peer& peer, bool own);
   // One of its own went without notice; a host of that name is there.
@@ -113,6 +114,8 @@ class Roster {
     bool own = true;
     double share = 0;
     double most = 0;
+    // Its part of the matcher's, or 0.
+    float ceiling = 0;
     Fitness fitness = Fitness::kOut;
     bool drained = false;
     // The last version under which it was not.

@@ -66,6 +66,7 @@ void Roster::Enrol(Time now, Peer& peer, bool own) {
   member.peer = &peer;
   member.own = own;
   member.up_to_date_at = now;
+  member.ceiling = ceiling_;
   if (ceiling_ > 0) member.uncounted_until = now + kRecount;
   member.attendance.Excuse(now);
   market_.View(id).free_at = market_.View(id).baselines_done_at = now;

@@ -10,6 +10,12 @@ namespace {
 // Beyond any cap's start, and still a Duration.
 constexpr int64_t kLatestMs = int64_t{1} << 50;
 
+double SilentLanes(const wire::Absence& absence) {
+  double lanes = 0;
+  for (const wire::Absence::Region& region : absence.regions()) lanes += region.silent_lanes();
+  return lanes;
+}
+
 }  // namespace
 
 // Once it knows the time, it listens only to those above it, so that no old word goes round.
@@ -21,6 +27,8 @@ void CapClock::Listen(Time now) {
     if (!peer->IsFresh(now) || peer->beat.fleet_ms() <= 0) continue;
     const auto& lanes = peer->beat.working_lanes();
     if (latest_ms == 0) lanes_.clear();
+    if (latest_ms == 0 || SilentLanes(peer->beat.absence()) > SilentLanes(absence_))
+      absence_ = peer->beat.absence();
     lanes_.resize(std::max<size_t>(lanes_.size(), lanes.size()));
     for (int index = 0; index < lanes.size(); ++index) lanes_[index] = std::max(lanes_[index], lanes[index]);
     const int64_t since_ms = (now - peer->heard_at) / std::chrono::milliseconds(1);
@@ -33,6 +41,7 @@ int64_t CapClock::FleetMs(Time now) {
   if (!mesh_.snapshot() || !HasWaitingCap(mesh_.snapshot()->policy())) {
     epoch_.reset();
     lanes_.clear();
+    absence_.Clear();
     return 0;
   }
   if (now >= listened_at_ + kBeatPeriod / 4) Listen(now);
@@ -53,6 +62,7 @@ void CapClock::FillBeat(Time now, const Peer& to, wire::Beat& beat) {
   if (to.Is(wire::Hello::COORDINATOR)) return;
   beat.set_fleet_ms(fleet_ms);
   beat.mutable_working_lanes()->Assign(lanes_.begin(), lanes_.end());
+  if (!absence_.regions().empty()) *beat.mutable_absence() = absence_;
 }
 
 }  // namespace tariff

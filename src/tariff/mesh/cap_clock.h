@@ -9,7 +9,7 @@
 namespace tariff {
 
 // What a region needs to begin a waiting cap while it hears no coordinator: their last time of day, and their
-// last count of lanes. Every node keeps both, for a neighbour that restarts meanwhile.
+// last count of working and silent lanes. Every node keeps these, for a neighbour that restarts meanwhile.
 class CapClock {
  public:
   explicit CapClock(const MeshRole& mesh) : mesh_(mesh) {}
@@ -18,6 +18,7 @@ class CapClock {
   int64_t FleetMs(Time now);
   // The census lacks hosts that have joined since the store last took a write.
   LaneTotals WorkingLanes() const;
+  const wire::Absence& absence() const { return absence_; }
   void FillBeat(Time now, const Peer& to, wire::Beat& beat);
 
  private:
@@ -27,6 +28,7 @@ class CapClock {
   // When the fleet's time was 0, by this node's steady clock.
   std::optional<Time> epoch_;
   std::vector<float> lanes_;
+  wire::Absence absence_;
   Time listened_at_ = kLongAgo;
 };
 

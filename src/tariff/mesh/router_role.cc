@@ -52,12 +52,25 @@ float RouterRole::Ceiling(Time now) {
     ceiling_ = *lowest < 1 ? *lowest : 0;
   } else if (now >= ceiling_at_ + kBeatPeriod) {
     ceiling_at_ = now;
-    wire::FleetTime time;
-    time.set_reached_ms(fleet_ms);
-    time.set_passed_ms(fleet_ms);
-    ceiling_ = CeilingsForOverdueCaps(time, snapshot()->policy(), cap_clock_.WorkingLanes())[self().region()];
+    ceiling_ = OwnCeiling(fleet_ms, cap_clock_.absence());
   }
   return ceiling_;
+}
+
+float RouterRole::DepthCeiling(Time now) {
+  const int64_t fleet_ms = cap_clock_.FleetMs(now);
+  if (fleet_ms == 0 || cap_clock_.absence().regions().empty()) return 0;
+  wire::Absence absence = cap_clock_.absence();
+  absence.clear_least_ceiling();
+  return OwnCeiling(fleet_ms, absence);
+}
+
+float RouterRole::OwnCeiling(int64_t fleet_ms, const wire::Absence& absence) const {
+  wire::FleetTime time;
+  time.set_reached_ms(fleet_ms);
+  time.set_passed_ms(fleet_ms);
+  return CeilingsForOverdueCaps(time, snapshot()->policy(), cap_clock_.WorkingLanes(),
+                                absence)[self().region()];
 }
 
 Peer* RouterRole::PickAbroad(Time now) {

@@ -34,8 +34,10 @@ class RouterRole : public MeshRole {
   // Whether none of the coordinators that it reaches hears a majority. Reports then go to another region too.
   bool IsApart(Time now) const;
   // The lowest `Beat.ceiling` of its coordinators, or 0. While it hears none, it works that out from their
-  // last time and count of lanes.
+  // last time and counts of lanes.
   float Ceiling(Time now);
+  // The part of a ceiling that depth may use too, if the rest is only kept for baselines. Otherwise 0.
+  float DepthCeiling(Time now);
   CapClock& cap_clock() { return cap_clock_; }
   void Report(Time now, wire::Message& report);
   // The first half of that: it says which history the report's version is of.
@@ -70,6 +72,7 @@ class RouterRole : public MeshRole {
     std::string nonce;
   };
 
+  float OwnCeiling(int64_t fleet_ms, const wire::Absence& absence) const;
   void Ask(Time now, Asker asker);
   void StartRead(Time now);
   void OnReadReply(Time now, const wire::ReadReply& reply);

@@ -20,6 +20,36 @@ constexpr int64_t kGraceMs = 1500;
 // A beat states no ceiling as 0.
 constexpr double kLeastCeiling = 1e-6;
 
+void Append(double lanes, LaneTotals& totals) {
+  totals.regions.push_back(lanes);
+  totals.fleet += lanes;
+}
+
+// Hosts outside `lanes` spend `taken` of each cap.
+std::map<std::string, float> EqualShares(wire::FleetTime time, const Policy& policy, const LaneTotals& lanes,
+                                         const LaneTotals& taken = {}) {
+  std::map<std::string, float> ceilings;
+  time.set_reached_ms(time.reached_ms() - kGraceMs);
+  if (std::ranges::none_of(policy.power_caps(), [&](const auto& cap) { return Begins(time, cap); }))
+    return ceilings;
+  Policy later = policy;
+  AdvancePowerCaps(time, later);
+  const std::vector<std::optional<double>> in_force = CapLanes(policy);
+  const std::vector<std::optional<double>> due = CapLanes(later);
+  const auto share = [&](int scope, double all, double others) {
+    const double cap = due[scope].value_or(HUGE_VAL);
+    if (all <= 0 || cap >= std::min(in_force[scope].value_or(HUGE_VAL), all + others)) return 1.0;
+    return std::max((cap - others) / all, kLeastCeiling);
+  };
+  for (int region = 0; region < policy.regions_size(); ++region) {
+    const double ceiling =
+        std::min(share(region, lanes.regions[region], taken.regions.empty() ? 0 : taken.regions[region]),
+                 share(policy.regions_size(), lanes.fleet, taken.fleet));
+    if (ceiling < policy.host_budget()) ceilings[policy.regions(region).name()] = static_cast<float>(ceiling);
+  }
+  return ceilings;
+}
+
 }  // namespace
 
 bool Begins(const wire::FleetTime& time, const Policy::PowerCap& cap) {
@@ -54,26 +84,26 @@ LaneTotals CountedLanes(const wire::State& state) {
   return lanes;
 }
 
-std::map<std::string, float> CeilingsForOverdueCaps(wire::FleetTime time, const Policy& policy,
-                                                    const LaneTotals& lanes, const LaneTotals& taken) {
-  std::map<std::string, float> ceilings;
-  time.set_reached_ms(time.reached_ms() - kGraceMs);
-  if (std::ranges::none_of(policy.power_caps(), [&](const auto& cap) { return Begins(time, cap); }))
-    return ceilings;
-  Policy later = policy;
-  AdvancePowerCaps(time, later);
-  const std::vector<std::optional<double>> in_force = CapLanes(policy);
-  const std::vector<std::optional<double>> due = CapLanes(later);
-  const auto share = [&](int scope, double all, double others) {
-    const double cap = due[scope].value_or(HUGE_VAL);
-    if (all <= 0 || cap >= std::min(in_force[scope].value_or(HUGE_VAL), all + others)) return 1.0;
-    return std::max((cap - others) / all, kLeastCeiling);
-  };
-  for (int region = 0; region < policy.regions_size(); ++region) {
-    const double ceiling =
-        std::min(share(region, lanes.regions[region], taken.regions.empty() ? 0 : taken.regions[region]),
-                 share(policy.regions_size(), lanes.fleet, taken.fleet));
-    if (ceiling < policy.host_budget()) ceilings[policy.regions(region).name()] = static_cast<float>(ceiling);
+std::map<std::string, float> CeilingsForOverdueCaps(const wire::FleetTime& time, const Policy& policy,
+                                                    const LaneTotals& lanes, const wire::Absence& absence) {
+  std::map<std::string, float> ceilings = EqualShares(time, policy, lanes);
+  if (ceilings.empty() || absence.regions_size() != policy.regions_size()) return ceilings;
+  LaneTotals heard;
+  LaneTotals known;
+  for (const wire::Absence::Region& region : absence.regions()) {
+    Append(region.heard_lanes(), heard);
+    Append(region.known_lanes(), known);
+  }
+  const std::map<std::string, float> theirs = EqualShares(time, policy, known);
+  LaneTotals taken;
+  for (int index = 0; const wire::Absence::Region& region : absence.regions()) {
+    const auto own = theirs.find(policy.regions(index++).name());
+    const double share = region.informed() && own != theirs.end() ? own->second : policy.host_budget();
+    Append(region.silent_lanes() * share, taken);
+  }
+  for (const auto& [region, left] : EqualShares(time, policy, heard, taken)) {
+    if (ceilings.contains(region))
+      ceilings[region] = std::min(ceilings[region], std::max(left, absence.least_ceiling()));
   }
   return ceilings;
 }

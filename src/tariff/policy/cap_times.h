@@ -4,7 +4,7 @@
 #include <string>
 
 #include "tariff/policy/budgets.h"
-#include "tariff/wire/admin.pb.h"
+#include "tariff/wire/link.pb.h"
 
 // When power caps begin and end.
 namespace tariff {
@@ -23,8 +23,9 @@ LaneTotals CountedLanes(const wire::State& state);
 // A cap begins with a new version, which needs a planner, a store that takes writes, and a way to each
 // region. If `policy` still has one waiting just before its start, beats hold the fleet to it instead: every
 // host that it covers may spend the same share of its `lanes`. Returns that share for each region that needs
-// one. Hosts outside `lanes` spend `taken` of each cap.
-std::map<std::string, float> CeilingsForOverdueCaps(wire::FleetTime time, const wire::Policy& policy,
-                                                    const LaneTotals& lanes, const LaneTotals& taken = {});
+// one. The hosts that are heard give up depth, but no baselines, for what `absence` says that others may
+// take.
+std::map<std::string, float> CeilingsForOverdueCaps(const wire::FleetTime& time, const wire::Policy& policy,
+                                                    const LaneTotals& lanes, const wire::Absence& absence);
 
 }  // namespace tariff

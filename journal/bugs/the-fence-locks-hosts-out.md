@@ -28,5 +28,6 @@ Under a cap, both cases still refuse everything until a planner is back. There t
 
 **Checked** on real processes: without a cap, both cases now refuse 0 of about 1,500 requests, where they refused all.
 
-**Tests.** `Fence.Lets*`. `Census.CountsEveryHostThatTheFenceLetsWork*` sets the real fence against the real census, and passed on 100,000 seeds. Its first runs found [an older gap](../census.md#what-is-still-missed), which it now avoids.
+**Tests.** `Fence.Lets*`. `UnconfirmedCut.IsMadeUpForIfBothMatchersJoin*` spends 5.07 of a cap of 5, and 7.29 if the census does not keep the pair.
+`Census.CountsEveryHostThatTheFenceLetsWork*` sets the real fence against the real census, and passed on 100,000 seeds. Its first runs found [an older gap](../census.md#what-is-still-missed), which it now avoids.
 `KnownBugOfLostMatchers.*AreFencedOut` is expected to fail. `model/census.pml` has no replacements, so it does not check this.

@@ -145,6 +145,26 @@ TEST(UnconfirmedCut, IsNotMissedByHostsThatLaterJoinAMatcherWhichWasCutOffAndRep
 
 TEST(UnconfirmedCut, NorIfThatMatcherRestarts) { EXPECT_LE(LanesBesideAReplacedMatcher(true), 1.05 * 3); }
 
+// To the island it looks as if the coordinators had died.
+TEST(UnconfirmedCut, IsMadeUpForIfBothMatchersJoinHostsThatWereCutOffLongBefore) {
+  Reshaping trial(Script(40s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 8 }, rate = 500 }"));
+  const Cell& lost = trial.cell(0);
+  trial.Stop(trial.cell(1).matchers);
+  trial.Until(4s);
+  std::set<sim::MachineId> island(lost.hosts.begin(), lost.hosts.end());
+  trial.Partition(island);
+  trial.Until(17s);
+  island.insert({lost.matchers[0], lost.matchers[1], trial.Find(Kind::kGateway)});
+  trial.Partition(island);
+  trial.Until(20s);
+  trial.Start(trial.cell(1).matchers);
+  trial.Until(34s);
+  trial.Edit(CapAt(5));
+  trial.run().Finish();
+  EXPECT_GT(trial.Answers(lost.hosts[0], 37s, 40s), 0);
+  EXPECT_LE(trial.MostLanes(37s, 40s), 1.05 * 5);
+}
+
 TEST(Fence, LetsHostsWorkThatWereCutOffLongBeforeTheCoordinatorsDied) {
   Reshaping trial(Script(18s, "regions.east = { hosts = { gen2 = 6 }, rate = 100 }",
                          R"({ at_s = 12, do = "kill", role = "control" })"));

@@ -51,6 +51,8 @@ class MatcherBook {
     uint32_t taken = 0;
     // The processes in its last whole list, by class, if one has come. Their lanes are not filled in.
     std::optional<std::map<std::string, std::vector<budget::Attendance::Host>>> processes;
+    // What a matcher that gives only names would call those processes.
+    std::vector<uint64_t> aliases;
     // Those that its last report calls silent.
     std::set<uint64_t> silent;
     // By process. They count as silent hosts, until a later report has had the time to name them.

@@ -25,7 +25,7 @@ An open row is a test that fails on today's system, and is marked as expected to
 | `AnyNumber.ADrainedHostStaysDrainedThroughAPauseOrARestart` | The same. |
 | `AnyNumber.HostsFillTheCellAndThoseThatWaitReplaceOneThatGoes` | `AnyNumber.AllHostsServeAndOneThatGoesCostsNoAnswerOrChange`. No host waits for a number now. |
 | `AnyNumber.NoTwoHostsEverServeUnderOne` | Obsolete: matchers no longer lease numbers, so none can give one twice. `HostNamesakes.*` covers two hosts that claim one name. |
-| `AnyNumber.StatusMissesAHostOnlyUntilItsNumberIsVacant` | `AnyNumber.StatusMissesAKilledHostUntilItIsReplaced`. **Open** for hosts that stay dead: status misses them for ten minutes, where it was ten seconds. |
+| `AnyNumber.StatusMissesAHostOnlyUntilItsNumberIsVacant` | `AnyNumber.StatusMissesAKilledHostUntilItIsReplaced`. **Open** for hosts that stay dead: status misses them for ten minutes, where it was ten seconds (`KnownBugOfStatus.Killed*`). |
 | `HandOver.ABaselineWhoseFinalAnswerNeverComesLeavesRoomForAFreezeOfTheCaller` | **Open:** `KnownBugOfHandOver.ABaselineWhoseFinalAnswerNeverComesLeavesRoomForAFreezeOfTheCaller`. |
 | `Handover.ACellsConfirmationOutlastsThatCellAndEveryCoordinator` | The same. The edit is a slight cut too, since no other change is confirmed. Status must call it in force. |
 | `Handover.AHostThatARestoreMovesBackServesNoOlderVersionInTheCellThatMissedIt` | The same. |

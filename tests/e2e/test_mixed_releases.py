@@ -7,6 +7,7 @@ from contextlib import closing
 import pytest
 
 from harness import Fleet, wait_for
+from known_bug import known_bug, promise
 from operating import ask, await_answers, edited_policy, like, rank, samples
 from upgrading import RELEASES, stop, upgrade, upgrade_control
 
@@ -52,6 +53,12 @@ def states(fleet):
     return sorted(host["state"] for host in ask(fleet, "status", "--hosts")["hosts"])
 
 
+def all_come_to_answer(fleet):
+    with fleet.load():
+        wait_for(lambda: sum(map(answers, fleet.find("host"))) > 300, "answers")
+    return all(map(answers, fleet.find("host")))
+
+
 def idle_host(fleet):
     """The one that has never answered, once the others have."""
     with fleet.load():
@@ -84,6 +91,36 @@ def test_a_host_that_had_claimed_its_number_stays_drained(fleet, alike):
     assert alike or idle_host(fleet) is idle
     fleet.tariff("undrain", "east/gen2/1")
     wait_for(lambda: states(fleet) == ["serving"] * 3, "all hosts to serve")
+
+
+@known_bug("0.3.0 did not store which stand-in had the number")
+@pytest.mark.parametrize("fleet", ["0.3.0"], indirect=True)
+def test_so_does_one_that_runs_the_stand_in(fleet):
+    hosts = fleet.find("host")
+    stop(hosts)
+    for host in hosts:
+        change_flag(host, "--number", "any")
+        fleet.start(host)
+    fleet.tariff("drain", "east/gen2/1", "--wait")
+    time.sleep(4)
+    upgrade_control(fleet)
+    upgrade(fleet, fleet.find("gateway") + fleet.find("matcher") + hosts)
+    promise(not all_come_to_answer(fleet), "the drained host has answered")
+
+
+@known_bug("a matcher of 0.4.0 knows only the drains that cells list")
+@pytest.mark.parametrize("rolled_back", [False, True])
+def test_a_matcher_that_returns_with_the_last_release_keeps_an_unlisted_drain(fleet, rolled_back):
+    assert list_hosts(fleet, 3).returncode == 0
+    upgrade_control(fleet)
+    fleet.tariff("drain", "east/gen2/2", "--wait")
+    old, new = fleet.find("matcher")
+    upgrade(fleet, [new])
+    upgrade(fleet, [old]) if rolled_back else stop([old])
+    wait_for(lambda: list_hosts(fleet, 2).returncode == 0, "only upgraded matchers to report")
+    roll_back(fleet, old)
+    stop([new])
+    promise(not all_come_to_answer(fleet), "the drained host has answered")
 
 
 def test_old_routers_neither_lose_a_drain_nor_miss_a_cap_when_its_host_is_unlisted(fleet):

@@ -1,5 +1,6 @@
 // Hosts that are given no number, as by an autoscaler.
 #include "absl/strings/str_cat.h"
+#include "failures/known.h"
 #include "failures/reshaping.h"
 
 namespace tariff::lab {
@@ -68,6 +69,15 @@ TEST(AnyNumber, StatusMissesAKilledHostUntilItIsReplaced) {
   for (int index = 1; index < 6; ++index) trial.Start({trial.pod(index)});
   trial.Until(25s);
   EXPECT_EQ(trial.Status().laggard_count(), 0);
+}
+
+// Release 0.3.0 stopped after ten seconds.
+TEST(KnownBugOfStatus, KilledHostsThatAreNotReplacedStayLaggards) {
+  Pods trial(40s);
+  trial.Until(13s);
+  for (int index = 1; index < 6; ++index) trial.Kill({trial.pod(index)});
+  trial.Until(25s);
+  KNOWN_TO_FAIL(EXPECT_EQ(trial.Status().laggard_count(), 0));
 }
 
 TEST(AnyNumber, ADrainedHostStaysDrainedThroughAPauseOrARestart) {

@@ -16,6 +16,11 @@ The other way out is to acknowledge only with a majority, but a fleet of two reg
 To wait for a majority only at a cold start would not be rare enough: one of two regions could then not serve after a power cut for as long as the other was lost, although its store was sound.
 With an odd number any two halves meet, and this cannot happen. Test: `KnownBugOfFolders.*`.
 
+## A backup cannot know what nobody has noticed
+
+All the store's disks go back, and the coordinators are down. The command then sees just what it would if the store were sound and nothing had been changed since.
+To fail in both runs would leave no way to take a backup while coordinators are down, or from a job that has only the store's key. Test: `test_nor_before_any_coordinator*`.
+
 ## A node that outlasts the lineage is taken for a fork
 
 A router returns with a change from any of the runs that there have ever been. The coordinators must tell that from a change of a run which the store has lost.

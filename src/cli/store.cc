@@ -151,13 +151,11 @@ absl::StatusOr<Version> Backup(Flags& flags) {
   flags.fleet.certs = flags.access.certs;
   const absl::StatusOr<Operator> fleet = Connect(flags.fleet);
   if (!fleet.ok() && !flags.fleet.name.empty() && !flags.fleet.coordinators.empty()) return fleet.status();
-  if (fleet.ok()) {
-    if (const auto status = fleet->Status(); status.ok() && status->store_behind()) {
-      return absl::UnavailableError(
-          "the store has lost versions, which a backup would lack; `tariff status` says what that waits for");
-    }
-  }
-  return store::Backup(flags.access, flags.file);
+  wire::FleetStatus status;
+  if (fleet.ok() && !flags.accept_loss) status = fleet->Status().value_or(status);
+  if (status.store_behind()) return store::BehindError();
+  // The coordinator may not have read the store since that went back.
+  return store::Backup(flags.access, flags.file, Version{status.version()}, flags.accept_loss);
 }
 
 }  // namespace
@@ -181,6 +179,7 @@ void AddStore(CLI::App& app) {
   backup.add_option("--as", flags->fleet.name, "Ask them with operator-NAME.crt")
       ->envname("TARIFF_OPERATOR")
       ->type_name("NAME");
+  backup.add_flag("--accept-loss", flags->accept_loss, "Save the store even if it has lost versions");
   OnRun(backup, [flags] { return Print(*flags, "saved", Backup(*flags)); });
 
   CLI::App& restore = AddCommand(family, "restore", "Fill a store of empty members from a backup", *flags);

@@ -43,8 +43,8 @@ def test_a_backup_spares_a_file_with_changes_that_a_restore_gave_up(control):
 
 
 @pytest.fixture
-def behind(control):
-    """The store has an old disk, and the coordinator hears too few others to refill it."""
+def gone_back(control):
+    """The store has an old disk, and only the folder of the stopped coordinator has a cut."""
     folder = ["--data", control.folder / "kept"]
     control.stop("store", "coordinator")
     shutil.copytree(control.folder / "store", control.folder / "old", ignore=shutil.ignore_patterns("*.sock"))
@@ -55,6 +55,13 @@ def behind(control):
     shutil.rmtree(control.folder / "store")
     (control.folder / "old").rename(control.folder / "store")
     control.start_store()
+    return control
+
+
+@pytest.fixture
+def behind(control, gone_back):
+    """The coordinator is back, but hears too few others to refill the store."""
+    folder = ["--data", control.folder / "kept"]
     place = ["--name", control.folder.name, "--region", "local", "--listen", control.coordinator]
     peers = ["--peers", f"{control.ip}:7421,{control.ip}:7422"]
     control.start("coordinator", "coordinator", *place, "--store", control.store, *folder, *peers)
@@ -67,10 +74,24 @@ def test_no_backup_is_taken_of_a_store_that_is_behind(behind):
     assert behind.run("store", "backup", behind.folder / "b.db", "--as", "nobody").returncode == 2
 
 
-@known_bug("the store does not know that it is behind")
 def test_nor_is_one_taken_without_an_operators_key(behind):
+    file = behind.folder / "b.db"
     (behind.certs / "operator.key").unlink()
-    promise(behind.run("store", "backup", behind.folder / "b.db").returncode != 0, "it lacks the cut")
+    wait_for(lambda: "a backup would lack" in behind.run("store", "backup", file).stderr)
+    file.unlink(missing_ok=True)
+    behind.stop("coordinator", "store")
+    behind.start_store()
+    wait_for(lambda: behind.run("store", "status").returncode == 0)
+    assert behind.run("store", "backup", file).returncode == 4 and not file.exists()
+    behind.tariff("store", "backup", file, "--accept-loss")
+    behind.start_coordinator("--data", behind.folder / "kept")
+    wait_for(lambda: behind.run("store", "backup", file).returncode == 0, "the refill")
+
+
+@known_bug("to the store, an old disk looks like its own")
+def test_nor_before_any_coordinator_has_seen_the_store(gone_back):
+    wait_for(lambda: gone_back.run("store", "status").returncode == 0)
+    promise(gone_back.run("store", "backup", gone_back.folder / "b.db").returncode != 0, "it lacks the cut")
 
 
 def test_a_rollback_after_a_restore_undoes_the_last_change(control):

@@ -212,6 +212,21 @@ TEST(Backup, NeverReplacesOneWithAChangeThatTheStoreHasCountedPast) {
   EXPECT_THAT(Why(back_up(9)), HasSubstr("a change that the store has lost"));
 }
 
+TEST(Backup, FailsWhileTheStoreIsKnownToLackAVersion) {
+  Members members(1);
+  members.Create();
+  const auto file = members.folder() / "backup";
+  EXPECT_EQ(Backup(members.access(), file, Version{1}).status(), BehindError());
+  wire::State state = MakeVersion(1)->state();
+  wire::LineageTip& lost = (*state.mutable_lost_versions())["east/gen2/0"];
+  lost.set_run(7);
+  lost.set_change(2);
+  ASSERT_TRUE(Client(members.access()).Swap(0, Snapshot::Make(state).value()).ok());
+  EXPECT_EQ(Backup(members.access(), file).status(), BehindError());
+  EXPECT_FALSE(std::filesystem::exists(file));
+  EXPECT_TRUE(Backup(members.access(), file, {}, /*accept_loss=*/true).ok());
+}
+
 TEST(Restore, OfTwoAtOnceOnlyOneSucceeds) {
   Members members(1);
   members.Create();

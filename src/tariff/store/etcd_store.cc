@@ -73,6 +73,15 @@ class EtcdStore final : public MeteredStore {
     Call(std::move(done), [this, expected, next](const auto& finish) { Write(expected, next, finish); });
   }
 
+  // Only a guarded store has backups of ours.
+  void MarkAsBehind(VersionId found) override {
+    Enqueue([this, found] {
+      if (pool_.guarded())
+        pool_.Ask(
+            kTxn, WriteBehind(found), [](const auto&) {}, MemberPool::kPeriodic);
+    });
+  }
+
   void History(Version at_most, int limit, Callback<absl::StatusOr<std::vector<SnapshotPtr>>> done) override {
     Call(std::move(done), [this, at_most, limit](const auto& finish) {
       if (limit <= 0) return finish(std::vector<SnapshotPtr>());

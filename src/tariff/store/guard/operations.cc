@@ -51,6 +51,15 @@ absl::StatusOr<std::pair<std::string, Holdings>> FetchBackup(Rpc& rpc, const std
   return std::pair(*std::move(database), holdings);
 }
 
+// The store itself cannot tell that it has gone back, so this goes by what coordinators have left in it.
+bool IsKnownToBeBehind(const std::string& database) {
+  Keyspace keys = ReadKeyspace(database);
+  const wire::State newest = OutlineOf(keys.values[kStateKey]).value_or(wire::State());
+  return IsMarkedAsBehind({Version{newest.version()}, newest.mark()}, keys.values) ||
+         std::ranges::any_of(newest.lost_versions(),
+                             [&](const auto& lost) { return AwaitsRestore(newest, lost.first); });
+}
+
 // The file may be the last copy of what the store has lost.
 absl::Status CheckReplaces(const std::string& database, const std::filesystem::path& file) {
   std::error_code error;
@@ -134,7 +143,14 @@ absl::StatusOr<std::vector<MemberStatus>> ReadStatus(const StoreAccess& access) 
   return members;
 }
 
-absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem::path& file) {
+absl::Status BehindError() {
+  return absl::UnavailableError(
+      "the store has lost versions, which a backup would lack; `tariff status` says what that waits for, and "
+      "--accept-loss saves what the store has");
+}
+
+absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem::path& file, Version least,
+                               bool accept_loss) {
   if (absl::Status valid = Validate(access); !valid.ok()) return valid;
   Rpc rpc(access);
   absl::Status failure;
@@ -146,6 +162,8 @@ absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem:
     }
     const auto& [database, holdings] = *fetched;
     absl::Status written = CheckReplaces(database, file);
+    if (!accept_loss && (Version{holdings.version()} < least || IsKnownToBeBehind(database)))
+      written.Update(BehindError());
     if (written.ok()) written = WriteDurably(file, database);
     return written.ok() ? absl::StatusOr<Version>(Version{holdings.version()}) : written;
   }

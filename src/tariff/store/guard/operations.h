@@ -17,9 +17,12 @@ struct MemberStatus {
 
 absl::StatusOr<std::vector<MemberStatus>> ReadStatus(const StoreAccess& access);
 
-// The file holds every version that was acknowledged before the call, and the result is the newest in it.
-// It is checked whole, and replaces no backup of a later version or of another fleet.
-absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem::path& file);
+// The file holds every version that the store acknowledged before the call, and the result is the newest in
+// it. It is checked whole, and replaces no backup of a later version or of another fleet. Unless
+// `accept_loss` is set, it fails if the store is below `least`, or coordinators have found it behind.
+absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem::path& file,
+                               Version least = {}, bool accept_loss = false);
+absl::Status BehindError();
 
 // Every member must be running, on an empty disk. Returns the new version, which is over `above`.
 absl::StatusOr<Version> Restore(const StoreAccess& access, const std::filesystem::path& file, Version above);

@@ -14,12 +14,19 @@ An independent, model-run check found this. One of two coordinators is down whil
 The first sees a sound store, a folder that agrees with it, and a silent colleague. It sees the same after any plain restart while its colleague is down, and the fleet must then serve.
 The other way out is to acknowledge only with a majority, but a fleet of two regions could then set no cap while one was lost. So hosts serve without the cap until the second returns and refills the store.
 To wait for a majority only at a cold start would not be rare enough: one of two regions could then not serve after a power cut for as long as the other was lost, although its store was sound.
+A tie-breaker, such as the first name or a vote of the store's, does not help: the half without it cannot serve, and the store's vote goes back with its disks. Hosts' remembered versions end with a power cut.
 With an odd number any two halves meet, and this cannot happen. Test: `KnownBugOfFolders.*`.
 
 ## A backup cannot know what nobody has noticed
 
 All the store's disks go back, and the coordinators are down. The command then sees just what it would if the store were sound and nothing had been changed since.
 To fail in both runs would leave no way to take a backup while coordinators are down, or from a job that has only the store's key. Test: `test_nor_before_any_coordinator*`.
+
+## A restore by 0.4.0 goes by clocks
+
+Such a restore records only its time. In one run a change is made at noon, and a restore at one o'clock gives it up. In the other the restore comes first, the store goes back, all clocks are set back to noon, and the change is made.
+The two versions are then the same in both runs, so the fleet must give up both changes or neither. We tried neither, by removing the rule. The known bug's test passed,
+but `Restores.OneThatACoordinatorOfTheFourthReleaseTakesUpStands` failed: with no fault and right clocks, a restore during an upgrade no longer took effect. So the rule stays. Test: `KnownBugOfLineage.*`.
 
 ## A node that outlasts the lineage is taken for a fork
 
@@ -34,7 +41,7 @@ To start would replace that policy, so it waits, and commands name the address. 
 
 ## Elsewhere
 
-- [A restore by 0.4.0, with all clocks set back](bugs/a-blind-restore-went-by-clocks.md).
+- [A host that ran on another machine within its vow](bugs/a-host-that-changed-its-matchers-went-back.md#the-wait).
 - [A reboot beside a lost member that takes half of the coordinators](bugs/a-reboot-beside-a-lost-member-stopped-the-store.md).
 - [A revoked signature, with neither the store nor folders](bugs/a-restarted-coordinator-did-not-sign-again.md#what-is-left).
 - [Stolen and shared keys](stolen-keys.md).

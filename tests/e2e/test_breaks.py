@@ -157,6 +157,7 @@ def test_an_empty_store_gets_no_first_policy_while_a_coordinator_rejects_connect
     result = control.run("budget", 0.5, "--timeout", 8)
     assert result.returncode != 0
     wait_for(lambda: hidden in control.run("status", "--timeout", 1).stderr, "the missing one to be named")
+    wait_for(lambda: "a backup would lack" in control.run("store", "backup", control.folder / "b.db").stderr)
     control.stop("coordinator")
     control.start_coordinator("--policy", POLICY)
 

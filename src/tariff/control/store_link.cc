@@ -161,7 +161,7 @@ void StoreLink::OnRead(Time now, const SnapshotPtr& stored, Version known,
   matched_ = !lacks_known && !lacks_only_rival_;
   behind_ = matched_ ? std::nullopt : std::optional(found_.number);
   behind_since_ = behind_ ? std::min(behind_since_, now) : kNever;
-  if (behind_ && known_ && !BareRestore()) store_.MarkAsBehind(found_);
+  if (behind_ && !BareRestore()) store_.MarkAsBehind(found_);
   if (stored && !conflicts) HandOver(now, stored);
   if (matched_ && stored->version() == disowned_) Renew(*stored, stored->state().fleet());
 }

@@ -145,8 +145,8 @@ absl::StatusOr<std::vector<MemberStatus>> ReadStatus(const StoreAccess& access) 
 
 absl::Status BehindError() {
   return absl::UnavailableError(
-      "the store has lost versions, which a backup would lack; `tariff status` says what that waits for, and "
-      "--accept-loss saves what the store has");
+      "the store has lost versions or awaits its first, which a backup would lack; `tariff status` says "
+      "what that waits for, and --accept-loss saves what the store has");
 }
 
 absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem::path& file, Version least,

@@ -19,3 +19,12 @@ These lost on paper:
 
 A review then found that unnamed hosts of one machine share the file, so that a lagging one lowered it. It now keeps the highest version.
 Two writes at the same instant can still lower it. A lock lost, since a paused host that held it would stop the others.
+
+## The wait
+
+We then built the first option, in the simulator: a host that remembers no version serves only 5 s after its start, unless it starts with the fleet. The known bug's test passed.
+Of 54 other tests of handovers, growth and membership, two failed. `Handover.NorOneThatStartsInANewPodEachTime` needs a moved host to serve within 3 s. We did not trace `Reshaping.ACellThatGrewAfterTheBackup*`.
+
+We left it out, since it cannot be kept to the hosts that need it. The life in between sees just what a new host sees, while any matchers are cut off or about to be.
+The last life sees just what it would after a plain restart. So either every host on a new or rebooted machine waits, also one that replaces lost hosts, or no host restarts without a coordinator.
+The bug takes one name on two machines and three starts within 5 s, during a partition. A host that is named after its machine cannot meet it.

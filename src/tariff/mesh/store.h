@@ -46,8 +46,8 @@ class Store {
   // If `next` is the first to hold its operator's change, the same write adds it to the history.
   virtual void Swap(VersionId expected, SnapshotPtr next, Callback<absl::Status> done) = 0;
 
-  // Leaves word for backups that this version, or an empty store, lacks what the fleet may have. The word ends
-  // with the next version. It may not arrive, so it is repeated.
+  // Leaves word for backups that this version, or an empty store, lacks what the fleet may have. The word
+  // ends with the next version. It may not arrive, so it is repeated.
   virtual void MarkAsBehind(VersionId /*found*/) {}
 
   // Up to `limit` versions that operators made, newest first, from `at_most` down. Linearizable.

@@ -8,5 +8,5 @@
   The layout that gives it that same score has made lists of one, so the other answers. A clear difference settles the question for that version.
 - **Not chosen.** To refuse such models would stop sound ones, and a server has no names of dimensions by which an owner could state the layout. More varied made-up items would still miss some effects.
 - **Cost.** Two to four runs for each request until one has settled it. A model that states `listwise = true`, and whose list moves no score by a hundredth of the largest, pays that for good.
-- **What is left.** If the rival fails where it may, because it took no made-up items or a server limits its first dimension, the likelier layout answers that request.
+- **What was left.** If the rival failed, the likelier layout [answered unchecked](a-failed-layout-let-the-other-answer.md).
 - **Tests.** `test_a_model_whose_items_come_first*`, `test_lists_are_whole_though*`, `TestAModelThatTakesNoMadeUpItems`

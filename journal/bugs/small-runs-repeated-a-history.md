@@ -5,5 +5,5 @@
 - **Cause.** The trials that find an input's own length took 13 items, and all failed. A model that limits its lists, or rejects made-up values, failed them too.
 - **Fix.** They ignore `batch_items`, and take three items if the model takes no 13. If it takes none, the names of its dimensions decide.
 - **Cost.** Up to four more runs at the load.
-- **What is left.** A model that takes no made-up items and names no dimensions still has its history repeated, unless it has a `sample`. `test_gets_an_unnamed_history_once` is expected to fail.
+- **What is left.** A model that takes no made-up items and names no dimensions needed [a fix of its own](a-cold-model-had-its-history-repeated.md).
 - **Tests.** `test_a_history_is_not_repeated*`, `TestAModelThatTakesNoMadeUpItems`

@@ -240,6 +240,80 @@ def test_a_history_is_not_repeated_to_try_the_other_layout(switch):
     assert fleet.scores(IDS, {"seen": [10, 10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
 
 
+def with_a_history(items, seen, effect=False, pooled=None):
+    """An item gains twice the sum of `seen`, over all its axes or the `pooled` one. With an `effect`, it also
+    gains its list's sum."""
+    nodes = [models.node("Gather", ["table", "seen"], ["each"]),
+             models.node("ReduceSum", ["each"] + ["pooled"] * (pooled is not None), ["sum"], keepdims=0),
+             models.node("ReduceSum", ["x", "axis"], ["others"]),
+             models.node("Sum", ["x", "sum"] + ["others"] * effect, ["y"])]
+    ports = [("x", T.FLOAT, items), ("seen", T.INT64, seen)], [("y", T.FLOAT, items)]
+    axes = {"axis": [items.index("n")], "pooled": [pooled or 0]}
+    return models.model(nodes, *ports, table=np.float32([0, 2, 4]), **axes)
+
+
+@pytest.mark.parametrize("items, seen, effect, pooled, keys", [
+    (["b", "n"], ["b", "h"], False, None, "listwise = true"),
+    (["b", "n"], ["b", "h"], False, None, "listwise = false"),
+    (["b", "n"], ["h"], True, None, "listwise = true"),
+    (["n"], ["b", "h"], False, None, ""),
+    (["n", "b"], ["h", "b"], True, 0, "listwise = true"),
+    (["n", "b"], ["h", "b"], False, 0, "listwise = true"),
+    (["n", "b"], ["b", "h"], True, 1, "listwise = true"),
+    (["n", "b"], ["b", 3], True, 1, "listwise = true"),
+], ids=str)
+def test_a_list_is_whole_and_its_history_comes_once_wherever_the_batch_is(switch, items, seen, effect, pooled,
+                                                                          keys):
+    fleet = switch(with_a_history(items, seen, effect, pooled), keys)
+    for history in [[2, 2, 1]] + [[2], [2, 1]] * ("h" in seen):
+        expected = {item: item + 2 * sum(history) + effect * sum(IDS) for item in IDS}
+        assert fleet.scores(IDS, {"seen": history}, x=IDS) == expected
+
+
+def test_a_listwise_model_may_fix_a_batch_that_comes_second(switch):
+    model = models.above_the_mean(["n", 1, 2], [1], ["n", 1, 1], [-1, 1, 1])
+    assert switch(model, "listwise = true").scores(IDS, {"user": [2.0]}, x=X) == LINEAR
+
+
+def test_a_quantized_user_is_no_effect_of_the_list(switch):
+    """With a sample, only the users of made-up rows differ."""
+    nodes = [models.node("DynamicQuantizeLinear", ["user"], ["steps", "scale", "zero"]),
+             models.node("DequantizeLinear", ["steps", "scale", "zero"], ["rounded"]),
+             models.node("ReduceMean", ["x"], ["mean"], axes=[1]),
+             models.node("Sum", ["x", "mean", "rounded"], ["y"])]
+    ports = [("x", T.FLOAT, ["b", "n"]), ("user", T.FLOAT, ["b", 1])], [("y", T.FLOAT, ["b", "n"])]
+    fleet = switch(models.model(nodes, *ports), "listwise = true\nsample.x = 0")
+    assert fleet.scores(IDS, {"user": [255]}, x=IDS) == {7: 270, 8: 271, 9: 272}
+
+
+def test_a_padded_history_is_not_repeated_to_try_the_other_layout(switch):
+    """A copy for each item would pass the limit of a run."""
+    nodes = [models.node("ReduceMax", ["seen"], ["most"], axes=[1]), models.node("Add", ["x", "most"], ["y"])]
+    ports = [("x", T.FLOAT, ["b", "n"]), ("seen", T.FLOAT, ["b", 10_000])], [("y", T.FLOAT, ["b", "n"])]
+    fleet = switch(models.model(nodes, *ports), "listwise = true")
+    ids = list(range(4000))
+    assert fleet.scores(ids, {"seen": [1] * 10_000}, answer_items=1, x=ids) == {3999: 4000}
+
+
+@pytest.mark.parametrize("batch, keys", [([1], "listwise = true"), ([1], ""), ([], "")], ids=str)
+def test_a_fixed_list_may_have_a_history_of_any_length(switch, batch, keys):
+    nodes = [models.node("ReduceSum", ["seen"], ["sum"]), models.node("Add", ["x", "sum"], ["y"])]
+    ports = [("x", T.FLOAT, [*batch, 5]), ("seen", T.FLOAT, [*batch, "h"])], [("y", T.FLOAT, [*batch, 5])]
+    fleet = switch(models.model(nodes, *ports), keys)
+    for length in (1, 4, 5):
+        assert fleet.scores(IDS, {"seen": [1] * length}, x=IDS) == {item: item + length for item in IDS}
+
+
+@known_bug("the second of two open dimensions passes for a history's length where runs allow either")
+def test_an_unnamed_history_that_a_model_reads_by_its_first_column_comes_whole(switch):
+    nodes = [models.node("Gather", ["seen", "zero"], ["own"], axis=1),
+             models.node("ReduceSum", ["own"], ["sum"]), models.node("ReduceSum", ["x", "zero"], ["others"]),
+             models.node("Sum", ["x", "sum", "others"], ["y"])]
+    ports = [("x", T.FLOAT, [None, None]), ("seen", T.FLOAT, [None, None])], [("y", T.FLOAT, [None, None])]
+    fleet = switch(models.model(nodes, *ports, zero=[0]), "listwise = true")
+    promise(fleet.scores(IDS, {"seen": [1, 2]}, x=IDS) == {7: 34, 8: 35, 9: 36}, "it gets one entry")
+
+
 def that_rejects_zeros(nodes, inputs, output):
     """Its nodes make `own`, which a whole division of `x` by itself leaves as it is."""
     nodes += [models.node("Div", ["x", "x"], ["ones"]), models.node("Mul", ["own", "ones"], ["all"]),
@@ -261,11 +335,20 @@ class TestAModelThatTakesNoMadeUpItems:
         serve(shop, that_rejects_zeros(nodes, {"x": ["n", "width"], "seen": ["h"]}, "n"))
         assert shop.scores(IDS, {"seen": [10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
 
-    @known_bug("neither runs nor names show that an input has a length of its own")
     def test_gets_an_unnamed_history_once(self, shop):
         nodes = [models.node("ReduceSum", ["seen"], ["sum"]), models.node("Add", ["x", "sum"], ["own"])]
         serve(shop, that_rejects_zeros(nodes, {"x": [None, None], "seen": [None]}, None))
-        promise(shop.scores(IDS, {"seen": [10]}, x=IDS) == {7: 17, 8: 18, 9: 19}, "the history is repeated")
+        assert shop.scores(IDS, {"seen": [10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
+        assert "needs a sample" in shop.error(IDS, {"seen": [10, 10]}, x=IDS)
+
+    @pytest.mark.parametrize("items, users", [(None, None), ("n", "u")])
+    def test_gets_a_context_for_each_row_that_needs_one(self, shop, items, users):
+        nodes = [models.node("Concat", ["x", "user"], ["both"], axis=1),
+                 models.node("ReduceSum", ["both", "one"], ["rows"]),
+                 models.node("ReduceSum", ["seen"], ["sum"]), models.node("Add", ["rows", "sum"], ["own"])]
+        inputs = {"x": [items, None], "user": [users, 2], "seen": [None]}
+        serve(shop, that_rejects_zeros(nodes, inputs, items), "listwise = false")
+        assert shop.scores(IDS, {"user": [1, 2], "seen": [10]}, x=IDS) == {7: 20, 8: 21, 9: 22}
 
 
 def with_ten_positions():
@@ -329,6 +412,27 @@ def test_a_list_that_a_model_empties_itself_is_its_requests_error(switch, operat
     fleet = switch(models.model(nodes, *ports, w=np.ones((1, gates, 1), np.float32), shape=steps))
     assert f"{operator} takes no empty list" in fleet.error(IDS, {"user": [0, 0]}, x=IDS)
     assert fleet.scores(IDS, {"user": [1, 0]}, x=IDS) == {7: 8, 8: 9, 9: 10}
+
+
+def with_an_empty_history(switch, operator):
+    """The response of a model that adds up what the operator makes of `seen`."""
+    nodes = [operator, models.node("ReduceSum", ["made"], ["sum"], keepdims=0),
+             models.node("ReduceSum", ["x", "one"], ["own"]), models.node("Add", ["own", "sum"], ["y"])]
+    ports = [("x", T.FLOAT, ["n", 2]), ("seen", T.FLOAT, ["h", 2])], [("y", T.FLOAT, ["n", 1])]
+    fleet = switch(models.model(nodes, *ports, one=[1]), "listwise = true")
+    assert fleet.scores([7], {"seen": [0, 0]}, x=[1, 2]) == {7: 3}
+    with suppress(grpc.RpcError):
+        return fleet.scores([7], {"seen": []}, x=[1, 2])
+
+
+def test_an_empty_history_passes_a_unique_of_rows(switch):
+    assert with_an_empty_history(switch, models.node("Unique", ["seen"], ["made"], axis=0)) == {7: 3}
+
+
+@known_bug("the guard cannot tell which empty operands crash an Einsum")
+def test_an_empty_history_passes_an_einsum_that_takes_it(switch):
+    einsum = models.node("Einsum", ["x", "seen"], ["made"], equation="nd,hd->nh")
+    promise(with_an_empty_history(switch, einsum) == {7: 3}, "it is the request's error")
 
 
 def test_a_subgraph_is_guarded_against_empty_lists_and_keeps_its_external_data(shop):

@@ -67,15 +67,24 @@ Exact MadeUp::ListEffect() const {
   if (!among.ok()) return 0;
   Exact effect = 0;
   Exact largest = 0;
-  for (const int& item : positions_) {
-    const absl::StatusOr<std::vector<Exact>> alone = Score({&item, 1}, kNever);
-    if (!alone.ok()) return 0;
+  for (const int item : positions_) {
+    const absl::StatusOr<std::vector<Exact>> copies =
+        Score(std::vector(repeats_context_ ? positions_.size() : 1, item), kNever);
+    if (!copies.ok()) return 0;
+    const Exact alone = (*copies)[repeats_context_ ? item : 0];
     // A score that is scaled by the list's range is NaN in a list of one.
-    if (std::isnan(alone->front()) != std::isnan((*among)[item])) return 1;
-    effect = std::max(effect, std::abs(alone->front() - (*among)[item]));
-    largest = std::max({largest, std::abs(alone->front()), std::abs((*among)[item])});
+    if (std::isnan(alone) != std::isnan((*among)[item])) return 1;
+    effect = std::max(effect, std::abs(alone - (*among)[item]));
+    largest = std::max({largest, std::abs(alone), std::abs((*among)[item])});
   }
   return largest > 0 ? effect / largest : 0;
+}
+
+void MadeUp::TakeContextOf(const Mapping& other) {
+  for (size_t index = 0; index < values_.size(); ++index) {
+    if (feed_.inputs[index]->per_item && other.GivesOnce(index))
+      feed_.columns[index].front().shared = repeats_context_ = true;
+  }
 }
 
 void MadeUp::VaryWholeNumbers() {

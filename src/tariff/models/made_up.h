@@ -25,6 +25,9 @@ class MadeUp {
   // The most by which an item's score among the others differs from its score alone, as a share of the
   // largest score. 0 if a run fails.
   Exact ListEffect() const;
+  // Makes context of each input that `other`, another mapping of the model, fills only once. A repeated
+  // context can move a score too, so ListEffect then compares with the item among copies of itself.
+  void TakeContextOf(const Mapping& other);
   // Gives every other item whole numbers of 1, so that items of ids alone differ too.
   void VaryWholeNumbers();
   // For an input with a dimension of any size.
@@ -37,6 +40,7 @@ class MadeUp {
   std::vector<int> positions_;
   std::vector<v1::Values> values_;
   Feed feed_;
+  bool repeats_context_ = false;
 };
 
 }  // namespace tariff::models

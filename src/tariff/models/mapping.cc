@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/models/cold_lengths.h"
 #include "tariff/models/rival_layout.h"
 
 namespace tariff::models {
@@ -42,6 +43,17 @@ std::optional<Input> ReadAs(Input input, size_t axis, bool per_item) {
   return input;
 }
 
+// As one list from the context, whose length is its own.
+std::optional<Input> ReadAsOwnList(Input input, size_t axis, bool batch_second) {
+  const bool open_second = DimensionOf(input.port, 1) < 0;
+  if (axis == 0 && open_second) input.port.shape[batch_second ? 1 : 0] = 1;
+  return ReadAs(std::move(input), open_second ? axis : 0, false);
+}
+
+bool IsContext(const Input& input, std::span<const Column> columns) {
+  return columns.size() == 1 && columns.front().shared && input.features.front() != "$mask";
+}
+
 // What a run's tensors hold beyond what its requests sent: the context for each item, and `padding` rows.
 size_t AddedBytes(std::span<const Rows> rows, size_t padding) {
   size_t bytes = 0;
@@ -65,6 +77,10 @@ size_t AddedBytes(std::span<const Rows> rows, size_t padding) {
 
 }  // namespace
 
+bool Feed::RepeatsContext(size_t index) const {
+  return inputs[index]->per_item && IsContext(*inputs[index], columns[index]);
+}
+
 absl::StatusOr<Mapping> Mapping::Make(const ScorerSpec& spec, std::shared_ptr<Model> model,
                                       const Layout& layout) {
   Mapping mapping(spec, std::move(model));
@@ -80,10 +96,9 @@ absl::StatusOr<Mapping> Mapping::Make(const ScorerSpec& spec, std::shared_ptr<Mo
   }
   if (absl::Status picked = mapping.PickOutput(); !picked.ok()) return picked;
   mapping.axis_ = layout.axis.value_or(0);
-  if (!layout.axis) mapping.FindItemAxis();
+  if (!layout.axis) mapping.FindItemAxis(layout.fixed_list);
   for (const Port& port : inputs) {
-    if (absl::Status added = mapping.AddInput(port, layout.own_lengths.contains(port.name)); !added.ok())
-      return added;
+    if (absl::Status added = mapping.AddInput(port, layout); !added.ok()) return added;
   }
   if (std::ranges::none_of(mapping.inputs_, &Input::per_item))
     return Invalid("no input has a dimension for the items: ", Describe(inputs));
@@ -106,14 +121,21 @@ absl::Status Mapping::PickOutput() {
                                 : Invalid("the output '", output_.name, "' holds no numbers");
 }
 
-void Mapping::FindItemAxis() {
+void Mapping::FindItemAxis(bool fixed_list) {
   Shape scores = output_.shape;
   if (scores.size() > 1 && (spec_.column || scores.back() == 1 || scores.back() == 2)) scores.pop_back();
   const std::vector<Port>& inputs = model_->signature().inputs;
   // One user of [1, 8] times items of [?, 8] gives a row too.
   const bool open_rows =
       std::ranges::any_of(inputs, [](const Port& port) { return DimensionOf(port, 0) < 0; });
-  axis_ = scores.size() == 2 && (scores[0] == 1 && scores[1] < 0 ? !open_rows : listwise()) ? 1 : 0;
+  axis_ = scores.size() == 2 && (scores[0] == 1 && scores[1] < 0 ? !open_rows : listwise() && scores[1] != 1)
+              ? 1
+              : 0;
+  if (fixed_list) {
+    axis_ = scores.size() == 2 && scores[1] > 1 ? 1 : 0;
+    fixed_items_ = scores.empty() ? 0 : static_cast<int>(std::max<int64_t>(scores[axis_], 0));
+    return;
+  }
   int64_t longest = 0;
   for (const Port& port : inputs) {
     if (DimensionOf(port, axis_) < 0) return;
@@ -134,9 +156,15 @@ bool Mapping::LacksBatch(const Port& port) const {
          });
 }
 
-absl::Status Mapping::AddInput(const Port& port, bool own_length) {
+absl::Status Mapping::AddInput(Port port, const Layout& layout) {
   if (port.type == Element::kOther)
     return Invalid("the input '", port.name, "' is no tensor of plain numbers or strings");
+  if (layout.batches_first.contains(port.name)) port.shape.front() = 1;
+  // [items, batch, width] would leave too much open.
+  if (layout.axis == 0 && DimensionOf(port, 0) < 0 && DimensionOf(port, 1) < 0 &&
+      std::ranges::count_if(port.shape, [](int64_t size) { return size < 0; }) > 2) {
+    port.shape[1] = 1;
+  }
   const auto stated = spec_.inputs.find(port.name);
   Input input{port, stated == spec_.inputs.end() ? std::vector{port.name} : stated->second};
   if (const auto unknown = std::ranges::find_if(input.features, IsUnknownBuiltIn);
@@ -147,11 +175,12 @@ absl::Status Mapping::AddInput(const Port& port, bool own_length) {
   if (!read)
     return Invalid("the input ", Describe(port), " may leave only one dimension open beside the items'");
   // Several features fill each row side by side, and whole lists would lie end to end.
-  const std::optional<Input> once =
-      input.features.size() == 1 && !LacksBatch(port) ? ReadAs(input, axis_, false) : std::nullopt;
-  as_context_.push_back(once && (own_length || fixed_items_ > 0) && model_->signature().inputs.size() > 1
-                            ? std::make_unique<Input>(*once)
-                            : nullptr);
+  std::optional<Input> once;
+  if (input.features.size() == 1 && !LacksBatch(port) && model_->signature().inputs.size() > 1) {
+    if (layout.own_lengths.contains(port.name)) once = ReadAsOwnList(input, axis_, layout.batch_second);
+    if (fixed_items_ > 0) once = ReadAs(input, axis_, false);
+  }
+  as_context_.push_back(once ? std::make_unique<Input>(*once) : nullptr);
   input = *read;
   if (!input.any_width && std::ssize(input.features) > input.width) {
     return Invalid("the input ", Describe(port), " takes ", input.width, " values, which is too few for ",
@@ -185,15 +214,15 @@ absl::StatusOr<Feed> Mapping::FindFeed(const v1::RankRequest& request, v1::Candi
       width += column->width;
     }
     const Input* once = as_context_[feed.inputs.size()].get();
-    const bool is_context =
-        std::ranges::all_of(columns, &Column::shared) && std::ranges::count(input.features, "$mask") == 0;
-    const bool repeated =
-        once == nullptr || !is_context || !once->Takes(width) || (fixed_items_ > 0 && input.Takes(width));
+    const bool is_context = IsContext(input, columns);
+    const bool repeated = once == nullptr || !is_context || !once->Takes(width) ||
+                          ((fixed_items_ > 0 || cold_lengths_) && input.Takes(width));
     feed.inputs.push_back(repeated ? &input : once);
     if (repeated && !input.Takes(width)) {
       return Invalid("the input ", Describe(input.port), " takes ", input.any_width ? "a multiple of " : "",
                      input.width, input.per_item ? " values an item" : " values", ", and gets ", width,
-                     " from ", absl::StrJoin(input.features, ", "));
+                     " from ", absl::StrJoin(input.features, ", "),
+                     is_context && cold_lengths_ ? "; if that is one list, the model needs a sample" : "");
     }
     if (width == 0 && !takes_empty_lists_) {
       return Invalid("the input ", Describe(input.port), " gets an empty list from ",
@@ -225,14 +254,28 @@ bool Mapping::HasLayoutsOf(const Mapping& other) const {
 
 bool Mapping::Joins(const Feed& first, const Feed& second) const {
   return !whole() && axis_ == 0 && std::ranges::all_of(first.inputs, &Input::per_item) &&
-         first.inputs == second.inputs && first.widths == second.widths;
+         first.inputs == second.inputs && first.widths == second.widths && !InDoubt(first) &&
+         !InDoubt(second);
 }
+
+bool Mapping::InDoubt(const Feed& feed) const { return cold_lengths_ && cold_lengths_->Doubts(feed); }
 
 absl::Status Mapping::Score(std::span<const Rows> rows, Time due) const {
   return rows.front().feed->rival ? rival_->Score(*this, rows.front(), due) : ScoreInOwnLayout(rows, due);
 }
 
 absl::Status Mapping::ScoreInOwnLayout(std::span<const Rows> rows, Time due) const {
+  const Rows& list = rows.front();
+  if (list.positions.size() == 1 || !InDoubt(*list.feed)) return ScoreAsFed(rows, due);
+  if (absl::Status found = cold_lengths_->FindBy(*this, list, due); !found.ok()) return found;
+  const Feed feed = AsScored(*list.feed);
+  const Rows refitted{&feed, list.positions, list.scores};
+  return ScoreAsFed({&refitted, 1}, due);
+}
+
+Feed Mapping::AsScored(const Feed& feed) const { return cold_lengths_ ? cold_lengths_->Refit(feed) : feed; }
+
+absl::Status Mapping::ScoreAsFed(std::span<const Rows> rows, Time due) const {
   if (listwise()) {
     const auto items = static_cast<int>(rows.front().positions.size());
     if (fixed_items_ == 0 || items <= fixed_items_) return Run(rows, items, due);

@@ -13,6 +13,7 @@
 
 namespace tariff::models {
 
+class ColdLengths;
 class RivalLayout;
 
 // One way to fill an input of a model.
@@ -37,8 +38,9 @@ struct Feed {
   std::vector<int> widths;
   // The same for the mapping's rival, if that may be right.
   std::shared_ptr<const Feed> rival;
-  // The request itself speaks against the rival.
-  bool unrivalled = false;
+
+  // Whether each item gets a copy of the one feature of the context that fills this input.
+  bool RepeatsContext(size_t index) const;
 };
 
 // Some of one request's candidates, and where their scores go.
@@ -61,6 +63,12 @@ class Mapping {
     std::optional<size_t> axis;
     // The inputs whose length on that axis need not be the items', such as a user's history.
     std::set<std::string> own_lengths{};
+    // Whether such an input of [?, ?, ...], beside items on the first axis, is [length, batch, ...].
+    bool batch_second = true;
+    // The inputs whose first dimension is the batch, though the items' inputs have theirs second.
+    std::set<std::string> batches_first{};
+    // The list has the output's fixed length, so any open dimension is a context's.
+    bool fixed_list = false;
   };
 
   // Fails, with the cause, if the model does not fit the spec.
@@ -78,12 +86,16 @@ class Mapping {
   const Input* AsOwnList(size_t index) const {
     return fixed_items_ == 0 ? as_context_[index].get() : nullptr;
   }
+  // 0 if the model takes any number.
+  int fixed_items() const { return fixed_items_; }
+  bool GivesOnce(size_t index) const { return !inputs_[index].per_item || AsOwnList(index) != nullptr; }
   // The most items in one run, if the model or its spec has a limit.
   std::optional<int> run_items() const { return fixed_items_ > 0 ? fixed_items_ : spec_.batch_items; }
 
   // Until then, an empty list is its request's error.
   void AllowEmptyLists() { takes_empty_lists_ = true; }
   void set_rival(std::shared_ptr<RivalLayout> rival) { rival_ = std::move(rival); }
+  void set_cold_lengths(std::shared_ptr<ColdLengths> lengths) { cold_lengths_ = std::move(lengths); }
 
   // As FindColumn, for all inputs.
   absl::StatusOr<Feed> FindFeed(const v1::RankRequest& request, v1::Candidates& candidates) const;
@@ -97,16 +109,21 @@ class Mapping {
   absl::Status Score(std::span<const Rows> rows, Time due) const;
   // The same, without asking its rival.
   absl::Status ScoreInOwnLayout(std::span<const Rows> rows, Time due) const;
+  // Whether runs may give once what the feed repeats.
+  bool InDoubt(const Feed& feed) const;
+  // The feed of a list as that has been scored.
+  Feed AsScored(const Feed& feed) const;
 
  private:
   Mapping(ScorerSpec spec, std::shared_ptr<Model> model) : spec_(std::move(spec)), model_(std::move(model)) {}
 
   bool listwise() const { return spec_.listwise.value_or(false); }
   absl::Status PickOutput();
-  void FindItemAxis();
+  void FindItemAxis(bool fixed_list);
   bool HasItems(const Port& port) const;
   bool LacksBatch(const Port& port) const;
-  absl::Status AddInput(const Port& port, bool own_length);
+  absl::Status AddInput(Port port, const Layout& layout);
+  absl::Status ScoreAsFed(std::span<const Rows> rows, Time due) const;
   Tensor Fill(size_t index, std::span<const Rows> rows, int items) const;
   absl::Status Run(std::span<const Rows> rows, int items, Time due) const;
 
@@ -117,10 +134,10 @@ class Mapping {
   std::vector<std::unique_ptr<const Input>> as_context_;
   Port output_;
   size_t axis_ = 0;
-  // 0 if the model takes any number.
   int fixed_items_ = 0;
   bool takes_empty_lists_ = false;
   std::shared_ptr<RivalLayout> rival_;
+  std::shared_ptr<ColdLengths> cold_lengths_;
 };
 
 }  // namespace tariff::models

@@ -10,8 +10,8 @@ namespace tariff::models {
 // one. Where made-up items do not show which is right, requests do: each runs both ways until one has.
 class RivalLayout {
  public:
-  // If it `must_run`, its failure is the request's. Otherwise that speaks for the likelier layout.
-  RivalLayout(Mapping mapping, bool must_run) : mapping_(std::move(mapping)), must_run_(must_run) {}
+  // It has `scored` so many made-up items in one run.
+  RivalLayout(Mapping mapping, size_t scored) : mapping_(std::move(mapping)), longest_(scored) {}
 
   const Mapping& mapping() const { return mapping_; }
 
@@ -23,10 +23,14 @@ class RivalLayout {
  private:
   enum class Verdict { kOpen, kWrong, kRight };
 
-  absl::Status TryAnotherLength(const Rows& list, Time due) const;
+  absl::StatusOr<bool> ScoreBothWays(const Mapping& likelier, const Rows& list, Time due);
+  absl::Status TryLength(const Rows& list, size_t items, Time due) const;
+  absl::Status TryAShortList(const Rows& list, Time due);
+  absl::Status JudgeFailure(const Mapping& likelier, const Rows& list, const absl::Status& failure, Time due);
 
   const Mapping mapping_;
-  const bool must_run_;
+  // The items of a long list that it has scored. 0 while it has scored none.
+  std::atomic<size_t> longest_;
   std::atomic<Verdict> verdict_ = Verdict::kOpen;
 };
 

@@ -4,7 +4,9 @@
 #include <cmath>
 #include <set>
 
+#include "absl/functional/function_ref.h"
 #include "absl/strings/str_cat.h"
+#include "tariff/models/cold_lengths.h"
 #include "tariff/models/empty_lists.h"
 #include "tariff/models/made_up.h"
 #include "tariff/models/rival_layout.h"
@@ -23,6 +25,8 @@ constexpr float kRounding = 1e-3F;
 constexpr int kFewItems = 3;
 // Most trials of uneven lengths fail at once, so many cost little.
 constexpr size_t kMostCombined = 8;
+constexpr const char* kChecksDisagree =
+    "two checks of its layout disagree, since the server failed some of their calls";
 
 // Whether the first item scores differently among others than alone. It misses many listwise models, and
 // serves only to tell their owners that a list must not be split or padded.
@@ -119,8 +123,10 @@ absl::StatusOr<bool> TakesLists(const Mapping& rows, const std::shared_ptr<Model
       "items, ...], or listwise = false if no item's score depends on the other items");
 }
 
-Exact ListEffectOf(const Mapping& mapping) {
+// Beside an `other` mapping, it leaves out the effect of a context that only this one repeats.
+Exact ListEffectOf(const Mapping& mapping, const Mapping* other = nullptr) {
   MadeUp items(mapping, MadeUp(mapping, kTellingItems).Score().ok() ? kTellingItems : kFewItems);
+  if (other != nullptr) items.TakeContextOf(*other);
   const Exact effect = items.ListEffect();
   items.VaryWholeNumbers();
   return std::max(effect, items.ListEffect());
@@ -132,19 +138,23 @@ Exact ListEffectIn(const Mapping::Layout& layout, const ScorerSpec& spec,
   return mapping.ok() ? ListEffectOf(*mapping) : 0;
 }
 
-// Inputs may share a length of their own, as a history and its mask do, so sets of them are tried.
+// Of the inputs that are `open`, those that run with a length of their own. Inputs may share one, as a
+// history and its mask do, so sets of them are tried.
 Mapping::Layout WithFreeLengths(size_t axis, const ScorerSpec& spec, const std::shared_ptr<Model>& model,
-                                int items) {
+                                int items, absl::FunctionRef<bool(const Port&)> open) {
   const std::vector<Port>& inputs = model->signature().inputs;
-  std::vector<size_t> open;
+  std::vector<size_t> suspects;
   for (size_t index = 0; index < inputs.size(); ++index) {
-    if (IsOpen(inputs[index], axis)) open.push_back(index);
+    if (open(inputs[index])) suspects.push_back(index);
   }
   Mapping::Layout layout{axis};
-  for (const std::vector<size_t>& set : SetsToTry(open, kMostCombined)) {
+  for (const std::vector<size_t>& set : SetsToTry(suspects, kMostCombined)) {
     Mapping::Layout tried{axis};
     for (const size_t index : set) tried.own_lengths.insert(inputs[index].name);
-    if (set.size() < open.size() && TryLayout(spec, model, tried, items).ok())
+    const auto has_items = [&](const Port& port) {
+      return IsOpen(port, axis) && !tried.own_lengths.contains(port.name);
+    };
+    if (std::ranges::any_of(inputs, has_items) && TryLayout(spec, model, tried, items).ok())
       layout.own_lengths.merge(tried.own_lengths);
   }
   return layout;
@@ -152,6 +162,18 @@ Mapping::Layout WithFreeLengths(size_t axis, const ScorerSpec& spec, const std::
 
 std::string NameOf(const Port& port, size_t axis) {
   return axis < port.dimension_names.size() ? port.dimension_names[axis] : "";
+}
+
+// Whether the inputs of their own length have a second dimension that is named like one of the items' inputs.
+bool NamesABatchSecond(const Mapping::Layout& layout, const Model& model) {
+  std::set<std::string> of_items;
+  for (const Port& port : model.signature().inputs) {
+    if (!layout.own_lengths.contains(port.name)) of_items.insert(NameOf(port, 1));
+  }
+  of_items.erase("");
+  return std::ranges::any_of(model.signature().inputs, [&](const Port& port) {
+    return layout.own_lengths.contains(port.name) && of_items.contains(NameOf(port, 1));
+  });
 }
 
 // For a model that takes no made-up items. The items' dimension is the one that the output names too.
@@ -167,6 +189,7 @@ Mapping::Layout WithNamedLengths(size_t axis, const ScorerSpec& spec, const std:
       layout.own_lengths.insert(port.name);
     }
   }
+  layout.batch_second = NamesABatchSecond(layout, *model);
   return names_items ? layout : Mapping::Layout{axis};
 }
 
@@ -182,8 +205,13 @@ Mapping::Layout WithOwnLengths(size_t axis, ScorerSpec spec, const std::shared_p
   const int items = ScoresEachItem(spec, model, {axis}) ? kTellingItems : kFewItems;
   if (items == kFewItems && !TryLayout(spec, model, {axis}, items).ok())
     return WithNamedLengths(axis, spec, model);
-  Mapping::Layout layout = WithFreeLengths(axis, spec, model, items);
-  if (layout.own_lengths.empty() || ListEffectIn({axis}, spec, model) > kRounding) return layout;
+  Mapping::Layout layout = WithFreeLengths(axis, spec, model, items, is_open);
+  if (layout.own_lengths.empty()) return layout;
+  if (axis == 0 && !NamesABatchSecond(layout, *model)) {
+    layout.batch_second = false;
+    layout.batch_second = !TryLayout(spec, model, layout, items).ok();
+  }
+  if (ListEffectIn({axis}, spec, model) > kRounding) return layout;
   // Its rows pair with the items', as on the diagonal of two towers' product.
   if (ListEffectIn(layout, spec, model) > kRounding) return {axis};
   std::set<std::string> of_items;
@@ -197,39 +225,169 @@ Mapping::Layout WithOwnLengths(size_t axis, ScorerSpec spec, const std::shared_p
   return layout;
 }
 
+// With the items on the second axis, where a history of [?] or [?, 8] may have no dimension for the batch.
+Mapping::Layout AsLists(const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+  Mapping::Layout layout = WithOwnLengths(1, spec, model);
+  if (!spec.server.empty()) return layout;
+  const auto lacks_items = [](const Port& port) { return IsOpen(port, 0) && !IsOpen(port, 1); };
+  layout.own_lengths.merge(WithFreeLengths(1, spec, model, kTellingItems, lacks_items).own_lengths);
+  return layout;
+}
+
+// With the items on the first axis, for a model that also runs as `lists`. Its context may be [batch, ...].
+Mapping::Layout AsRows(const Mapping& lists, const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+  Mapping::Layout rows = WithOwnLengths(0, spec, model);
+  const bool may_be_joined = !spec.server.empty() && spec.listwise != true;
+  if (may_be_joined || TryLayout(spec, model, rows, kFewItems).ok()) return rows;
+  Mapping::Layout other = rows;
+  for (size_t index = 0; index < lists.inputs().size(); ++index) {
+    const Port& port = lists.inputs()[index].port;
+    if (lists.GivesOnce(index) && IsOpen(port, 0) && !rows.own_lengths.contains(port.name))
+      other.batches_first.insert(port.name);
+  }
+  const absl::Status tried = TryLayout(spec, model, other, kFewItems);
+  const bool for_its_values =
+      !tried.ok() && !absl::IsFailedPrecondition(tried) && !MadeUp(lists, kFewItems).Score().ok();
+  return tried.ok() || for_its_values ? other : rows;
+}
+
+// Whether an input is [length, batch, ...]: its second dimension is the items' inputs', and its first is not.
+bool HasAHistoryFirst(const Mapping& rows, const Mapping& lists) {
+  const std::vector<Input>& inputs = rows.inputs();
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const Port& port = lists.inputs()[index].port;
+    if (lists.GivesOnce(index) || !rows.GivesOnce(index)) continue;
+    const auto shares_only_its_second = [&](const Input& other) {
+      return NameOf(other.port, 1) == NameOf(port, 1) && NameOf(other.port, 0) != NameOf(port, 0);
+    };
+    if (port.shape.front() > 1 || (IsOpen(port, 0) && std::ranges::any_of(inputs, shares_only_its_second)))
+      return true;
+  }
+  return false;
+}
+
+// Lists of [?, ?, 8] have their batch first, unless their rows affect each other, or a history shows
+// otherwise.
+Mapping::Layout AsListsOrRows(const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+  Mapping::Layout lists = AsLists(spec, model);
+  const absl::StatusOr<Mapping> as_lists = Mapping::Make(spec, model, lists);
+  if (!as_lists.ok()) return lists;
+  Mapping::Layout rows = AsRows(*as_lists, spec, model);
+  const absl::StatusOr<Mapping> as_rows = Mapping::Make(spec, model, rows);
+  if (!as_rows.ok()) return lists;
+  const Exact of_rows = ListEffectOf(*as_rows, &*as_lists);
+  const Exact of_lists = ListEffectOf(*as_lists, &*as_rows);
+  if (of_rows > 2 * of_lists + kRounding) return rows;
+  const bool batch_second = of_lists <= 2 * of_rows + kRounding && HasAHistoryFirst(*as_rows, *as_lists) &&
+                            TryLayout(spec, model, rows, kFewItems).ok();
+  return batch_second ? rows : lists;
+}
+
 // Nothing if the layout by the shapes, with the `likely` axis, stands. That one may have `passed` its trials.
-// Lists of [?, ?, 8] have their batch first, unless runs show that its rows affect each other.
 std::optional<Mapping::Layout> FindLayout(const ScorerSpec& spec, const std::shared_ptr<Model>& model,
                                           size_t likely, bool passed) {
-  size_t axis = likely;
-  if ((!passed || spec.listwise.value_or(false) || likely == 1) && AnyOpen(*model, 1) &&
-      ScoresEachItem(spec, model, {1})) {
-    Mapping::Layout lists = WithOwnLengths(1, spec, model);
-    if (ListEffectIn({0}, spec, model) <= 2 * ListEffectIn(lists, spec, model) + kRounding) return lists;
-    axis = 0;
+  const auto takes_lists = [&] { return AnyOpen(*model, 1) && ScoresEachItem(spec, model, {1}); };
+  if ((!passed || spec.listwise.value_or(false) || likely == 1) && takes_lists())
+    return AsListsOrRows(spec, model);
+  if (likely == 1 && !passed) return std::nullopt;
+  const Mapping::Layout layout = WithOwnLengths(likely, spec, model);
+  if (!layout.own_lengths.empty()) return layout;
+  // An input whose rows need not match the items' may count on a batch of one.
+  const auto has_rows = [](const Port& port) { return IsOpen(port, 0); };
+  if (likely == 0 && spec.listwise == false && spec.server.empty() && takes_lists() &&
+      !WithFreeLengths(0, spec, model, kTellingItems, has_rows).own_lengths.empty()) {
+    return AsListsOrRows(spec, model);
   }
-  const Mapping::Layout rows = axis == 0 ? WithOwnLengths(0, spec, model) : Mapping::Layout{axis};
-  return axis != likely || !rows.own_lengths.empty() ? std::optional(rows) : std::nullopt;
+  return std::nullopt;
+}
+
+// For a list of a fixed length beside a history of an open one, which the shapes take for the items.
+std::optional<Checked> TryAFixedList(const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+  absl::StatusOr<Mapping> mapping = Mapping::Make(spec, model, {.fixed_list = true});
+  if (!mapping.ok() || mapping->fixed_items() < 2) return std::nullopt;
+  absl::StatusOr<Checked> checked = RunTrials(std::move(mapping));
+  return checked.ok() && checked->warm() ? std::optional(*std::move(checked)) : std::nullopt;
 }
 
 absl::StatusOr<Checked> CheckInItsLayout(const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
-  absl::StatusOr<Mapping> by_shapes = Mapping::Make(spec, model, {});
+  const absl::StatusOr<Mapping> by_shapes = Mapping::Make(spec, model, {});
   const size_t likely = by_shapes.ok() ? by_shapes->axis() : 0;
   // This comes first, so that a server's first faults are not taken for a layout's.
-  absl::StatusOr<Checked> checked = RunTrials(std::move(by_shapes));
+  absl::StatusOr<Checked> checked = RunTrials(Mapping::Make(spec, model, {}));
   if (absl::IsUnavailable(checked.status())) return checked;
   const bool passed = checked.ok() && checked->warm();
-  if (passed && likely == 0 && !spec.listwise) {
-    const absl::StatusOr<bool> lists = TakesLists(checked->mapping, model);
-    if (!lists.ok()) return lists.status();
+  const auto rows_interact = [&] {
+    return absl::IsFailedPrecondition(checked.status()) && TryLayout(spec, model, {}, kFewItems).ok();
+  };
+  if (likely == 0 && !spec.listwise && (passed || rows_interact())) {
+    const absl::StatusOr<bool> lists = TakesLists(*by_shapes, model);
+    if (!lists.ok()) return passed ? lists.status() : checked.status();
     if (*lists) return RunTrials(Mapping::Make(spec, model, WithOwnLengths(1, spec, model)));
   }
+  // Only a model that scores made-up lists may leave more open than its shapes allow.
   const std::optional<Mapping::Layout> layout = FindLayout(spec, model, likely, passed);
-  return layout ? RunTrials(Mapping::Make(spec, model, *layout)) : std::move(checked);
+  if (layout) {
+    absl::StatusOr<Checked> found = RunTrials(Mapping::Make(spec, model, *layout));
+    if (by_shapes.ok() || !found.ok() || found->warm()) checked = std::move(found);
+  }
+  if (checked.ok() || absl::IsUnavailable(checked.status())) return checked;
+  if (std::optional<Checked> fixed = TryAFixedList(spec, model)) return *std::move(fixed);
+  return checked;
+}
+
+absl::StatusOr<Mapping> FindLengths(size_t axis, const ScorerSpec& spec,
+                                    const std::shared_ptr<Model>& model) {
+  ScorerSpec unsplit = spec;
+  unsplit.batch_items.reset();
+  const absl::Status tried = TryLayout(unsplit, model, {axis}, kFewItems);
+  if (absl::IsUnavailable(tried) || absl::IsFailedPrecondition(tried)) return tried;
+  if (!tried.ok()) {
+    return absl::InvalidArgumentError(
+        "no trial shows whether the model takes its context once or for each item. State a sample, or name "
+        "its "
+        "dimensions");
+  }
+  return Mapping::Make(spec, model, WithOwnLengths(axis, spec, model));
+}
+
+// For a model that takes no made-up items: leaves to a request the lengths that its names do not settle.
+// They settle none while the items' axis is open too.
+void DeferLengths(Mapping& mapping, const std::shared_ptr<Model>& model, bool rivalled) {
+  const size_t axis = mapping.axis();
+  int open = 0;
+  bool named = !rivalled;
+  for (const Input& input : mapping.inputs()) {
+    const Port& port = input.port;
+    if (!input.per_item || !IsOpen(port, axis)) continue;
+    ++open;
+    const std::string name = NameOf(port, axis);
+    named = named && !name.empty() && std::ranges::count(mapping.output().dimension_names, name) > 0;
+  }
+  if (named || open < 2 || (axis == 0 && !mapping.spec().server.empty())) return;
+  mapping.set_cold_lengths(std::make_shared<ColdLengths>(
+      [axis, model, stated = mapping.spec()](ColdLengths::Samples samples) -> absl::StatusOr<Mapping> {
+        ScorerSpec spec = stated;
+        spec.samples = std::move(samples);
+        absl::StatusOr<Mapping> found = FindLengths(axis, spec, model);
+        if (!found.ok() || spec.server.empty()) return found;
+        absl::StatusOr<Mapping> again = FindLengths(axis, spec, model);
+        if (!again.ok() || again->HasLayoutsOf(*found)) return again;
+        return absl::InternalError(kChecksDisagree);
+      }));
 }
 
 void TryEmptyLists(Checked& checked) {
   if (SurvivesEmptyLists(checked)) checked.mapping.AllowEmptyLists();
+}
+
+// Its scores are [batch, items], and some context has no room for items but shares their first dimension.
+bool HasItsBatchFirst(const Mapping& lists, const Mapping& rows, const std::shared_ptr<Model>& model) {
+  const absl::StatusOr<Mapping> by_shapes = Mapping::Make(lists.spec(), model, {});
+  if (lists.axis() != 1 || !by_shapes.ok() || by_shapes->axis() != 1) return false;
+  for (size_t index = 0; index < lists.inputs().size(); ++index) {
+    if (!lists.inputs()[index].per_item && !rows.GivesOnce(index)) return true;
+  }
+  return false;
 }
 
 // Null if the items can lie nowhere else, or made-up ones have shown that they make one list where they are.
@@ -237,27 +395,30 @@ std::shared_ptr<RivalLayout> FindRival(const Checked& checked, const std::shared
   const Mapping& likelier = checked.mapping;
   ScorerSpec spec = likelier.spec();
   const auto both_open = [](const Port& port) { return IsOpen(port, 0) && IsOpen(port, 1); };
-  if (!spec.listwise.value_or(!checked.warm()) ||
-      std::ranges::none_of(model->signature().inputs, both_open) || ListEffectOf(likelier) > kRounding)
+  if (!spec.listwise.value_or(!checked.warm()) || std::ranges::none_of(model->signature().inputs, both_open))
     return nullptr;
-  const Mapping::Layout layout = WithOwnLengths(1 - likelier.axis(), spec, model);
+  const Mapping::Layout layout =
+      likelier.axis() == 0 ? WithOwnLengths(1, spec, model) : AsRows(likelier, spec, model);
   if (layout.axis == 1) spec.batch_items.reset();
   absl::StatusOr<Mapping> mapping = Mapping::Make(spec, model, layout);
   const absl::Status tried = TryLayout(spec, model, layout, kFewItems);
   // Only an output of the wrong shape rules it out. A failure may be due to the made-up values.
   if (!mapping.ok() || absl::IsFailedPrecondition(tried)) return nullptr;
+  if (HasItsBatchFirst(likelier, *mapping, model) || ListEffectOf(likelier, &*mapping) > kRounding)
+    return nullptr;
+  if (!checked.warm()) DeferLengths(*mapping, model, true);
   Checked rival{*std::move(mapping), checked.item_us};
   TryEmptyLists(rival);
-  // A server may limit the first dimension.
-  return std::make_shared<RivalLayout>(std::move(rival.mapping),
-                                       tried.ok() && (layout.axis == 1 || spec.server.empty()));
+  return std::make_shared<RivalLayout>(std::move(rival.mapping), tried.ok() ? kFewItems : 0);
 }
 
 absl::StatusOr<Checked> Check(const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
   absl::StatusOr<Checked> checked = CheckInItsLayout(spec, model);
   if (!checked.ok()) return checked;
   TryEmptyLists(*checked);
-  checked->mapping.set_rival(FindRival(*checked, model));
+  const std::shared_ptr<RivalLayout> rival = FindRival(*checked, model);
+  checked->mapping.set_rival(rival);
+  if (!checked->warm()) DeferLengths(checked->mapping, model, rival != nullptr);
   return checked;
 }
 
@@ -277,8 +438,7 @@ absl::StatusOr<Checked> WarmUp(const ScorerSpec& spec, const std::shared_ptr<Mod
   absl::StatusOr<Checked> again = Check(spec, model);
   if (!again.ok() || (again->warm() == checked->warm() && again->mapping.HasLayoutsOf(checked->mapping)))
     return again;
-  return absl::UnavailableError(
-      "two checks of its layout disagree, since the server failed some of their calls");
+  return absl::UnavailableError(kChecksDisagree);
 }
 
 }  // namespace tariff::models

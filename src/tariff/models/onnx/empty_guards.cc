@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,8 +27,15 @@ constexpr int kInt64 = 7;
 constexpr int kBool = 9;
 constexpr int kWholeAttribute = 2;
 
+// -1 also where a function takes it from its caller.
+std::optional<int64_t> AxisOf(const Node& node) {
+  const auto axis = std::ranges::find(node.attributes(), "axis", &Attribute::name);
+  return axis == node.attributes().end() ? std::nullopt
+                                         : std::optional(axis->has_whole() ? axis->whole() : -1);
+}
+
 bool IsFragile(const Node& node) {
-  if (node.op_type() == "Unique") return std::ranges::count(node.attributes(), "axis", &Attribute::name) > 0;
+  if (node.op_type() == "Unique") return AxisOf(node).has_value();
   return std::ranges::count(kFragile, node.op_type()) > 0;
 }
 
@@ -64,15 +72,20 @@ class Guards {
 
   std::string WouldCrash(const Node& node, const std::string& shape) {
     // It takes an empty sequence, but no empty batch, which is its second dimension.
-    if (node.op_type().ends_with("LSTM")) {
-      const std::string one = Add("Shape", {Add("Shape", {shape})});
-      return IsEmpty(Add("Gather", {shape, one}));
+    if (node.op_type().ends_with("LSTM")) return IsEmpty(Add("Gather", {shape, One(shape)}));
+    // It takes a list of no rows, but no rows that are empty.
+    if (node.op_type() == "Unique" && AxisOf(node) == 0) {
+      const std::string one = One(shape);
+      const std::string rows = Add("Gather", {shape, Add("Sub", {one, one})});
+      return Add("And", {IsEmpty(shape), Add("Not", {IsEmpty(rows)})});
     }
     // A mask may pick nothing from nothing.
     if (node.op_type() == "GatherND" && node.inputs_size() > 1)
       return Add("And", {IsEmpty(shape), Add("Not", {IsEmpty(Add("Shape", {node.inputs(1)}))})});
     return IsEmpty(shape);
   }
+
+  std::string One(const std::string& shape) { return Add("Shape", {Add("Shape", {shape})}); }
 
   std::string IsEmpty(const std::string& shape) {
     return Add("Not", {Cast(Add("ReduceProd", {shape}), kBool)});

@@ -23,7 +23,7 @@ The server was simulated by those same files, with a largest batch of 16.
 | after | 726 | 212 | 525 | 87 |
 
 An independent, model-run check had exported 500 models from PyTorch. On a real fleet, 19 gave wrong answers before and none after.
-That run came before the two last rules, for a history of `[length, batch]` and a batch of 1 that comes second.
+That run came before the three last rules: for a history of `[length, batch]`, for a batch of 1 that comes second, and for noise.
 
 Two groups became worse. 32 files that leave both dimensions open and do not state `listwise` were served rightly by chance, and are now refused as the manual says.
 11 served models of `[items, batch, ...]` that read only the first row of a context had been right by chance for short lists, and now belong to the third case below.

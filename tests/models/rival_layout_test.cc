@@ -27,6 +27,7 @@ struct Lists final : Model {
     const std::span<float> users = inputs.size() > 1 ? ValuesOf(inputs.back()) : std::span<float>();
     for (size_t at = 0; at < values.size(); ++at)
       values[at] += gains[list_of(at)] + std::reduce(users.begin(), users.end());
+    for (float& value : values) value *= x.shape.front() > 1 ? 1 + noise : 1;
     return x;
   }
 
@@ -35,6 +36,7 @@ struct Lists final : Model {
   }
 
   bool items_first = true;
+  float noise = 0;
   std::function<bool(const Shape&, std::span<float>)> rejects = [](auto&&...) { return false; };
   Signature ports{{{"x", Element::kFloat, {-1, -1}}}, {{"y", Element::kFloat, {-1, -1}}}};
 };
@@ -107,6 +109,12 @@ TEST_F(Layouts, ARepeatedUserIsNoEffectOfTheList) {
     EXPECT_THAT(Scores({1, 2, 3}), ElementsAre(11, 12, 13));
     EXPECT_THAT(Scores({1, 2, 9}), ElementsAre(15, 16, 23));
   }
+}
+
+TEST_F(Layouts, NorIsNoiseThatComesWithTheSizeOfABatch) {
+  model_->items_first = false;
+  model_->noise = 0.004F;
+  EXPECT_THAT(Scores({1, 2, 9}), ElementsAre(5, 6, 13));
 }
 
 TEST_F(KnownBugOfLayouts, AServedModelOfIndependentItemsGetsItsUserOnce) {

@@ -7,8 +7,6 @@
 namespace tariff::models {
 namespace {
 
-// Of the largest score: how far half precision or dynamic quantization can move one.
-constexpr Exact kNoise = 0.01;
 // Ratios of the two layouts' distances from an item's score alone.
 constexpr Exact kNearer = 0.1;
 constexpr Exact kSame = 1e-3;
@@ -29,7 +27,7 @@ Exact Distance(Exact a, Exact b) {
 Exact NoiseOf(std::span<const Exact> scores) {
   Exact largest = 0;
   for (const Exact score : scores) largest = std::max(largest, std::isfinite(score) ? std::abs(score) : 0);
-  return kNoise * largest;
+  return kScoreNoise * largest;
 }
 
 // The last of equals, since some models compare an item only with those before it.

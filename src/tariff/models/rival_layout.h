@@ -6,6 +6,9 @@
 
 namespace tariff::models {
 
+// Of the largest score: how far half precision or dynamic quantization can move one.
+inline constexpr Exact kScoreNoise = 0.01;
+
 // A listwise model of [?, ?, ...] runs with its items along either axis, and the wrong one gives it lists of
 // one. Where made-up items do not show which is right, requests do: each runs both ways until one has.
 class RivalLayout {

@@ -404,7 +404,9 @@ std::shared_ptr<RivalLayout> FindRival(const Checked& checked, const std::shared
   const absl::Status tried = TryLayout(spec, model, layout, kFewItems);
   // Only an output of the wrong shape rules it out. A failure may be due to the made-up values.
   if (!mapping.ok() || absl::IsFailedPrecondition(tried)) return nullptr;
-  if (HasItsBatchFirst(likelier, *mapping, model) || ListEffectOf(likelier, &*mapping) > kRounding)
+  // The batch usually comes first, so noise must not be enough to show otherwise.
+  const Exact proof = likelier.axis() == 0 ? kScoreNoise : kRounding;
+  if (HasItsBatchFirst(likelier, *mapping, model) || ListEffectOf(likelier, &*mapping) > proof)
     return nullptr;
   if (!checked.warm()) DeferLengths(*mapping, model, true);
   Checked rival{*std::move(mapping), checked.item_us};

@@ -64,6 +64,22 @@ TEST(StagedDefinition, KeepsItsOwnGainIfPromotedAndLeavesItToNoOther) {
   EXPECT_LT(GainsOf(model, staged(8), {}).back(), 10) << "another is staged";
 }
 
+TEST(StagedDefinition, StartsFromWhatWasLearnedOfTheOneInForce) {
+  wire::Policy::Product table = TopLevelProduct(PaperMarket(1).snapshot()->policy());
+  wire::Model model = CarriedOver({}, Catalog(table));
+  auto& gains = *model.mutable_blind()->mutable_gain()->add_terms()->mutable_weights();
+  gains.Resize(table.depths_size(), 0);
+  gains[1] = 50;
+
+  wire::Policy::Product candidate = table;
+  wire::Policy::Depth& redefined = *candidate.mutable_depths(1);
+  redefined.mutable_stages()->rbegin()->set_items(7);
+  redefined.set_quality(redefined.quality() - 0.25);
+  table.mutable_rollout()->set_id(1);
+  *table.mutable_rollout()->mutable_candidate() = candidate;
+  EXPECT_NEAR(GainsOf(model, Catalog(JointTable(table)), {}).back(), 49.75, 1e-4);
+}
+
 // As under a model that was frozen before the change.
 TEST(CarriedOver, ADepthThatGetsAnotherScorerLosesTheGainOfItsName) {
   wire::Policy policy = PaperMarket(1).snapshot()->policy();

@@ -214,6 +214,23 @@ TEST(ModelTrial, NeitherItsDepthNorTheOthersPinGoesByPrice) {
   EXPECT_GT(kept[false] / answers[false], 0.99);
 }
 
+TEST(ModelTrial, TheOthersShadowStillLooksBeyondTheirPin) {
+  std::map<std::string, int> shadows;
+  sim::Options options;
+  options.edit_policy = [](wire::Policy& policy) {
+    policy.set_pinned_depth("200_none");
+    policy.set_shadow(true);
+  };
+  options.on_response = [&](const Request& request, Duration, const v1::RankResponse& response) {
+    if (request.due >= 8s && !response.answer().staged()) ++shadows[response.answer().shadow_depth()];
+  };
+  StagedFleet fleet(Script(10s, kOneHolder), options);
+  fleet.Stage(SetDisabled({"large"}, false), StagedFleet::Terms(10, "800_large"));
+  fleet.Finish();
+  EXPECT_GT(shadows.size(), 2U) << testing::PrintToString(shadows);
+  EXPECT_FALSE(shadows.contains("800_large"));
+}
+
 TEST(ModelTrial, WithoutTheTimeForItsModelItsUsersKeepOtherDepths) {
   std::map<bool, double> answers;
   std::map<bool, double> deepened;

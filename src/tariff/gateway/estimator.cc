@@ -266,9 +266,9 @@ void Estimator::AssignInArm(wire::Work& work) {
   KeepToArm(*pipeline_, work);
   experiments_.Assign(observer_.guidance(), offered_ & own.enabled(), mean_value_, work);
   wire::Study& study = *work.mutable_study();
-  if (study.step() == 0) return;
-  if (!work.blind()) study.set_supplied_baseline(quality_[kBaseline]);
-  study.mutable_common_gain()->Add(common.begin(), common.begin() + work.gain_size());
+  if (study.step() != 0 && !work.blind()) study.set_supplied_baseline(quality_[kBaseline]);
+  if (study.step() != 0 || pipeline_->shadow())
+    study.mutable_common_gain()->Add(common.begin(), common.begin() + work.gain_size());
 }
 
 void Estimator::Repeats::Add(const google::protobuf::RepeatedField<float>& estimate) {

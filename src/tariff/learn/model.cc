@@ -78,6 +78,14 @@ int ColumnOfDepth(const wire::Model& model, const Catalog& catalog, const Depth&
   return std::ranges::all_of(depth.stages, is_known) ? named : -1;
 }
 
+// The definition in force that a staged one would replace, if only their numbers of items differ.
+std::optional<int> Twin(const Catalog& catalog, const Depth& depth) {
+  if (!depth.name.ends_with(kCandidateSuffix)) return std::nullopt;
+  const std::optional<int> twin = catalog.FindDepth(depth.name.substr(0, depth.name.rfind(kCandidateSuffix)));
+  return twin && KeyOfScorers(catalog, catalog.depths()[*twin]) == KeyOfScorers(catalog, depth) ? twin
+                                                                                                : std::nullopt;
+}
+
 google::protobuf::RepeatedField<float> Picked(const google::protobuf::RepeatedField<float>& numbers,
                                               std::span<const int> columns, float otherwise) {
   google::protobuf::RepeatedField<float> picked;
@@ -134,8 +142,11 @@ wire::Model CarriedOver(const wire::Model& model, const Catalog& catalog) {
   for (const int index : catalog.parents_first()) {
     if (depths[index] >= 0) continue;
     const Depth& depth = catalog.depths()[index];
-    depths[index] = depths[depth.parent];
-    stated[index] = stated[depth.parent] + depth.blind_gain - catalog.depths()[depth.parent].blind_gain;
+    // Otherwise a stated gain would be compared with a learned one, and decide the staged change.
+    const std::optional<int> twin = Twin(catalog, depth);
+    const int like = twin && depths[*twin] >= 0 ? *twin : depth.parent;
+    depths[index] = depths[like];
+    stated[index] = stated[like] + depth.blind_gain - catalog.depths()[like].blind_gain;
   }
   wire::Model carried = model;
   carried.clear_depths();

@@ -1,5 +1,6 @@
 #include "tariff/matcher/trader.h"
 
+#include "tariff/economy/estimate.h"
 #include "tariff/economy/forced_depth.h"
 #include "tariff/matcher/pinned.h"
 #include "tariff/matcher/soonest.h"
@@ -19,6 +20,17 @@ std::optional<Match> MatchTrial(Time now, std::span<const PoolView> pools, const
   const bool held = match->handoff || Has(product.On(match->pool)->DepthsOn(match->host), match->depth);
   return held && match->cost * host.speed <= host.MostCost(time_left, host.BacklogMs(now)) ? match
                                                                                            : std::nullopt;
+}
+
+// Under a rollout, an arm's pin has replaced the gains. The shadow needs those that it would have had.
+std::optional<wire::Work> Unpinned(const Pipeline& pipeline, const wire::Work& work) {
+  const wire::Study& study = work.study();
+  if (!pipeline.staged() || study.common_gain_size() != work.gain_size()) return std::nullopt;
+  wire::Work unpinned = work;
+  *unpinned.mutable_gain() = study.common_gain();
+  OfferOnly(pipeline.catalog(), pipeline.SeenBy(study.candidate()).enabled(), unpinned);
+  Conform(pipeline.catalog(), unpinned);
+  return unpinned;
 }
 
 }  // namespace
@@ -61,7 +73,9 @@ std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> 
   if (!match) return std::nullopt;
   Trade trade{*match, std::nullopt};
   if (!pinned || !product.pipeline->shadow()) return trade;
-  if (const std::optional<Match> would = market_->Choose(now, shadow_, product, work, time_left)) {
+  const std::optional<wire::Work> unpinned = Unpinned(*product.pipeline, work);
+  if (const std::optional<Match> would =
+          market_->Choose(now, shadow_, product, unpinned ? *unpinned : work, time_left)) {
     HostView& host = shadow_[would->pool].hosts[would->host];
     host.Charge(now, would->cost, {});
     // A real host would have cut what it could not do in time.

@@ -46,6 +46,7 @@ void CarryStudy(const Catalog* from, const Catalog& to, wire::Study& study) {
   study.clear_measure();
   study.clear_judge();
   study.clear_step();
+  study.clear_common_gain();
   std::ranges::fill(*study.mutable_true_worth(), 0);
   if (study.has_explored_depth()) study.set_explored_depth(kBaseline);
   const bool stated = from != nullptr && study.stated_cost_size() == from->scorer_count();

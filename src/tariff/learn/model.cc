@@ -82,8 +82,9 @@ int ColumnOfDepth(const wire::Model& model, const Catalog& catalog, const Depth&
 std::optional<int> Twin(const Catalog& catalog, const Depth& depth) {
   if (!depth.name.ends_with(kCandidateSuffix)) return std::nullopt;
   const std::optional<int> twin = catalog.FindDepth(depth.name.substr(0, depth.name.rfind(kCandidateSuffix)));
-  return twin && KeyOfScorers(catalog, catalog.depths()[*twin]) == KeyOfScorers(catalog, depth) ? twin
-                                                                                                : std::nullopt;
+  return twin && KeyOfScorers(catalog, catalog.depths()[*twin]) == KeyOfScorers(catalog, depth)
+             ? twin
+             : std::nullopt;
 }
 
 google::protobuf::RepeatedField<float> Picked(const google::protobuf::RepeatedField<float>& numbers,

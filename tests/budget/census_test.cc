@@ -36,7 +36,7 @@ class Region {
     bool runs = true;
   };
 
-  Region() {
+  explicit Region(int early_takes = 10) : early_takes_(early_takes) {
     policy_.set_host_budget(1);
     policy_.set_fleet_budget(1);
     wire::Policy::Region& region = *policy_.add_regions();
@@ -69,7 +69,7 @@ class Region {
   // The planner takes the census and stores it: in each of the first seconds, and at the end.
   void Run(Duration length) {
     const Time end = now_ + length;
-    for (int second = 0; second < 10 && now_ + 1s < end; ++second) Take(now_ + 1s);
+    for (int second = 0; second < early_takes_ && now_ + 1s < end; ++second) Take(now_ + 1s);
     Take(end);
   }
 
@@ -111,6 +111,7 @@ class Region {
   }
   double cap() const { return policy_.has_fleet_budget_lanes() ? policy_.fleet_budget_lanes() : HUGE_VAL; }
 
+  const int early_takes_;
   Time now_ = Time(1h);
   wire::Policy policy_;
   wire::State state_;
@@ -166,14 +167,16 @@ TEST(Census, ARestoreThatNoHostOutlivedDoubtsNoneThatHadBeenReplaced) {
 }
 
 TEST(Census, NeverCountsLessThanSilentHostsCanSpendThroughFirstCutsAndRestartsOfAllCoordinators) {
-  int missed = 0;
-  for (uint64_t seed = 0; seed < 300; ++seed) {
-    SCOPED_TRACE(seed);
-    Random random(Random::Mix(seed));
-    Region region;
-    for (int spell = 0; spell < 4; ++spell) ASSERT_NO_FATAL_FAILURE(RunSpell(random, region, missed));
+  for (const int early_takes : {0, 10}) {
+    int missed = 0;
+    for (uint64_t seed = 0; seed < 300; ++seed) {
+      SCOPED_TRACE(testing::Message() << seed << ", " << early_takes);
+      Random random(Random::Mix(seed));
+      Region region(early_takes);
+      for (int spell = 0; spell < 4; ++spell) ASSERT_NO_FATAL_FAILURE(RunSpell(random, region, missed));
+    }
+    EXPECT_GT(missed, 1000);
   }
-  EXPECT_GT(missed, 1000);
 }
 
 TEST(Census, NeitherTimeNorReplacementsFreeASideThatMissedAFirstCut) {
@@ -385,13 +388,13 @@ class Straggling {
 
 TEST(Census, CountsEveryHostThatTheFenceLetsWorkHoweverNodesStraggle) {
   int apart = 0;
-  for (uint64_t seed = 0; seed < 2000; ++seed) {
+  for (uint64_t seed = 0; seed < 6000; ++seed) {
     SCOPED_TRACE(seed);
     Straggling straggling(seed);
     for (uint64_t step = 0; step < 20 + seed % 100; ++step) straggling.Step();
     apart += straggling.CutAndCheck() ? 1 : 0;
   }
-  EXPECT_GT(apart, 20);
+  EXPECT_GT(apart, 100);
 }
 
 // The row has only a sum of lanes, and both hosts began before it was stored.

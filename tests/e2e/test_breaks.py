@@ -90,8 +90,9 @@ def test_nor_is_one_taken_without_an_operators_key(behind):
 
 @known_bug("to the store, an old disk looks like its own")
 def test_nor_before_any_coordinator_has_seen_the_store(gone_back):
-    wait_for(lambda: gone_back.run("store", "status").returncode == 0)
-    promise(gone_back.run("store", "backup", gone_back.folder / "b.db").returncode != 0, "it lacks the cut")
+    file = gone_back.folder / "b.db"
+    wait_for(lambda: "a backup would lack" in gone_back.run("store", "backup", file).stderr or file.exists())
+    promise(not file.exists(), "it lacks the cut")
 
 
 def test_a_rollback_after_a_restore_undoes_the_last_change(control):

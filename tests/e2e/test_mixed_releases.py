@@ -1,5 +1,6 @@
 """Drains, caps and staged changes in a fleet that is half upgraded."""
 
+import json
 import re
 import time
 from contextlib import closing
@@ -8,7 +9,7 @@ import pytest
 
 from harness import Fleet, wait_for
 from known_bug import known_bug, promise
-from operating import ask, await_answers, edited_policy, like, rank, samples
+from operating import FEATURES, ask, await_answers, edited_policy, like, rank, samples
 from upgrading import RELEASES, stop, upgrade, upgrade_control
 
 pytestmark = pytest.mark.upgrade
@@ -54,9 +55,11 @@ def states(fleet):
 
 
 def all_come_to_answer(fleet):
+    """A host that is slow to find its matcher has half a minute of traffic."""
+    hosts = fleet.find("host")
     with fleet.load():
-        wait_for(lambda: sum(map(answers, fleet.find("host"))) > 300, "answers")
-    return all(map(answers, fleet.find("host")))
+        wait_for(lambda: all(map(answers, hosts)) or sum(map(answers, hosts)) > 1800, "answers")
+    return all(map(answers, hosts))
 
 
 def idle_host(fleet):
@@ -174,3 +177,18 @@ def test_a_staged_depth_has_its_own_name_between_releases(fleet, first):
     ranked = [rank(fleet, "--user", user) for user in range(1, 41)]
     seen = {(answer.get("staged", False), answer["depth"]) for answer in ranked}
     assert {pair for pair in seen if pair[1] in (one, other)} == {(False, one), (True, other)}
+
+
+@known_bug("a receipt's layout now has the scorers in the order of their first use")
+def test_a_gateway_of_the_last_release_takes_a_new_ones_receipt(fleet):
+    old, new = fleet.find("gateway")
+    upgrade(fleet, [new])
+
+    def is_taken(source):
+        words = ["rank", *FEATURES, "--gateways", source.address, "--fields", '{"receipt": true}', "--json"]
+        answer = wait_for(lambda: json.loads(fleet.tariff(*words, check=False).stdout or "{}").get("answer"))
+        report = json.dumps({"report": {"outcomes": [{"receipt": answer["receipt"], "quality": 1}]}})
+        return ask(fleet, "rank", "--gateways", old.address, "--fields", report)["reported"].get("accepted")
+
+    assert is_taken(old)
+    promise(is_taken(new), "it says that the depths have changed")

@@ -314,6 +314,17 @@ def test_an_unnamed_history_that_a_model_reads_by_its_first_column_comes_whole(s
     promise(fleet.scores(IDS, {"seen": [1, 2]}, x=IDS) == {7: 34, 8: 35, 9: 36}, "it gets one entry")
 
 
+@known_bug("a trial gives the user a row for each item")
+def test_two_towers_may_leave_the_users_batch_open(shop):
+    nodes = [models.node("Transpose", ["x"], ["columns"]), models.node("MatMul", ["user", "columns"], ["y"])]
+    ports = [("user", T.FLOAT, ["b", 2]), ("x", T.FLOAT, ["n", 2])], [("y", T.FLOAT, ["b", "n"])]
+    models.save(models.model(nodes, *ports), shop.models / "first.onnx")
+    shop.describe(FIRST)
+    host = shop.start_with(ONE_SCORER)
+    wait_for(lambda: "ready\n" in shop.host_log(0) or host.poll() is not None, "the load")
+    promise("needs one score for each" not in shop.host_log(0), "it is refused at the load")
+
+
 def that_rejects_zeros(nodes, inputs, output):
     """Its nodes make `own`, which a whole division of `x` by itself leaves as it is."""
     nodes += [models.node("Div", ["x", "x"], ["ones"]), models.node("Mul", ["own", "ones"], ["all"]),

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "stage/staged_policy.h"
 #include "tariff/economy/estimate.h"
 #include "tariff/economy/forced_depth.h"
@@ -72,6 +74,23 @@ TEST_F(Arms, AHoldoutsDepthIsForcedAndItsBidIsNotItsWorth) {
     EXPECT_EQ(AssignedDepth(*snapshot_->pipelines().Named(""), work) == 1, work.study().holdout());
   }
   EXPECT_GT(held_out, 10);
+}
+
+using KnownBugOfHoldouts = Arms;
+
+TEST_F(KnownBugOfHoldouts, StagedUsersLeaveOneWhoseDepthIsRedefined) {
+  Replacements edits = {
+      {"[classes.gen2]", "[learning]\nholdout = { share = 0.5, depth = 'deep' }\n[classes.gen2]"}};
+  ASSERT_EQ(Make(Apply(edits)), "");
+  edits.emplace_back("large = 100", "large = 150");
+  ASSERT_EQ(Make(Stage(edits)), "");
+  const auto held_out = [&](bool candidate) {
+    int count = 0;
+    for (int request = 0; request < 40; ++request) count += Estimate(candidate).study().holdout() ? 1 : 0;
+    return count;
+  };
+  EXPECT_GT(held_out(false), 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(held_out(true), 10), "held_out");
 }
 
 }  // namespace

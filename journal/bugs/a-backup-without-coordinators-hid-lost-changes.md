@@ -9,6 +9,7 @@
 - **Cost.** One more entry in the store's log for each such read. `--accept-loss` now takes the place of leaving the coordinators out, for an operator who wants a copy anyway. Coordinators of 0.4.0 leave no mark.
   A new fleet has no backup between the start of its first coordinator and that of its last.
 - **What is left.** [Nobody has noticed yet](../limits-of-the-control-plane.md#a-backup-cannot-know-what-nobody-has-noticed), or coordinators that never had the change write on, and so end each mark.
+  A second such check showed the latter on real processes, and `test_nor_after_a_coordinator*` is expected to fail for it. Only a lasting mark would close it, which is the last option below. It was not built.
 - **Tests.** `test_nor_is_one_taken_without_an_operators_key`, `test_an_empty_store_gets_no_first_policy*`, `Backup.FailsWhileTheStoreIsKnownToLackAVersion`
 
 These lost on paper:

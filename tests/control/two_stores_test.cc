@@ -1,5 +1,6 @@
 // Coordinators that are given another store one at a time, while operators make changes.
 #include <deque>
+#include <optional>
 #include <set>
 
 #include "control/small_fleet.h"
@@ -11,8 +12,8 @@ namespace {
 class OtherStore final : public Store {
  public:
   // With `newest` null, it is the first store.
-  OtherStore(Store& first, SnapshotPtr* newest, uint64_t identity)
-      : first_(first), newest_(newest), identity_(identity) {}
+  OtherStore(Store& first, SnapshotPtr* newest, uint64_t identity, std::optional<VersionId>& behind)
+      : first_(first), newest_(newest), identity_(identity), behind_(behind) {}
 
   uint64_t identity() const override { return identity_; }
   void Read(Callback<absl::StatusOr<SnapshotPtr>> done) override {
@@ -28,6 +29,7 @@ class OtherStore final : public Store {
       done(now, absl::OkStatus());
     });
   }
+  void MarkAsBehind(VersionId found) override { behind_ = found; }
   void Watch(Callback<SnapshotPtr> on_version) override {
     if (newest_ == nullptr) first_.Watch(std::move(on_version));
   }
@@ -39,12 +41,14 @@ class OtherStore final : public Store {
   Store& first_;
   SnapshotPtr* newest_;
   uint64_t identity_;
+  std::optional<VersionId>& behind_;
 };
 
 struct Stores {
   lab::sim::Options With(lab::sim::Options options) {
     options.parts.coordinator = [this](CoordinatorConfig config, Network& network, Store& first) {
-      Store& store = clients.emplace_back(first, moving ? &second : nullptr, moving && told_apart ? 2 : 1);
+      Store& store = clients.emplace_back(first, moving ? &second : nullptr, moving && told_apart ? 2 : 1,
+                                          moving ? second_behind : first_behind);
       return MakeCoordinator(std::move(config), network, store);
     };
     return options;
@@ -52,6 +56,8 @@ struct Stores {
 
   std::deque<OtherStore> clients;
   SnapshotPtr second;
+  // Each store's mark for backups.
+  std::optional<VersionId> first_behind, second_behind;
   // Coordinators that start get the second.
   bool moving = false;
   bool told_apart = true;
@@ -99,6 +105,32 @@ TEST_P(TwoStores, AMoveLosesNoChangeAndAMinorityStoresNothing) {
   EXPECT_GT(acknowledged_.size(), 50);
   EXPECT_TRUE(std::ranges::includes(CapsIn(second), acknowledged_));
   EXPECT_NE(SetBudget(0.5), 0);
+}
+
+TEST_P(TwoStores, AMoveMarksTheOneThatLacksVersions) {
+  for (const NodeId node : coordinators_) {
+    Restart({node});
+    SetCaps(3);
+    RunFor(3s);
+    // The first read may come before any colleague is heard.
+    second_behind.reset();
+    RunFor(2s);
+    if (second) break;
+    EXPECT_EQ(second_behind, VersionId{});
+    EXPECT_NE(first_behind, IdOf(store().newest()));
+  }
+  EXPECT_EQ(first_behind, IdOf(store().newest()));
+  EXPECT_NE(second_behind, IdOf(second));
+}
+
+TEST_P(TwoStores, AStrayCoordinatorDoesNotMarkAnotherFleetsStore) {
+  wire::State other = store().newest()->state();
+  other.set_fleet(other.fleet() + 1);
+  second = Snapshot::Make(other).value();
+  SetCaps(3);
+  Restart({coordinators_[0]});
+  RunFor(5s);
+  EXPECT_EQ(second_behind, std::nullopt);
 }
 
 // As after a copy of etcd's folders. Whatever is acknowledged stays in a store until an operator has chosen.

@@ -95,6 +95,21 @@ def test_nor_before_any_coordinator_has_seen_the_store(gone_back):
     promise(not file.exists(), "it lacks the cut")
 
 
+@known_bug("the mark ends with the next version")
+def test_nor_after_a_coordinator_without_the_change_has_written_on(behind):
+    file = behind.folder / "b.db"
+    (behind.certs / "operator.key").rename(behind.folder / "operator.key")
+    wait_for(lambda: "a backup would lack" in behind.run("store", "backup", file).stderr)
+    (behind.folder / "operator.key").rename(behind.certs / "operator.key")
+    behind.stop("coordinator")
+    behind.start_coordinator()
+    behind.tariff("price", "set", 0.02, "--timeout", 60)
+    has_cut = "fleet_budget = 0.5" in behind.tariff("policy", "show")
+    file.unlink(missing_ok=True)
+    wait_for(lambda: "a backup would lack" in behind.run("store", "backup", file).stderr or file.exists())
+    promise(has_cut or not file.exists(), "it lacks the cut")
+
+
 def test_a_rollback_after_a_restore_undoes_the_last_change(control):
     control.tariff("budget", 0.8)
     control.tariff("budget", 0.2)

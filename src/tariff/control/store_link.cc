@@ -137,7 +137,13 @@ void StoreLink::StartRead(Time now) {
       answered_at_ = at;
       found_ = IdOf(*read);
       if (*read && IsFalseStart(**read)) read = SnapshotPtr();
-      if (absl::Status usable = Vet(at, *read); !usable.ok()) read = usable;
+      if (absl::Status usable = Vet(at, *read); !usable.ok()) {
+        // As in a move. That colleagues use another store is not enough: their flags may be wrong, and the
+        // mark would outlast that.
+        if (found_.number < known && (!*read || (*read)->state().fleet() == known_->state().fleet()))
+          store_.MarkAsBehind(found_);
+        read = usable;
+      }
     }
     if (read.ok()) OnRead(at, *read, known, rivals);
     for (const Reader& reader : readers) reader(at, read);

@@ -270,6 +270,19 @@ def test_a_list_is_whole_and_its_history_comes_once_wherever_the_batch_is(switch
         assert fleet.scores(IDS, {"seen": history}, x=IDS) == expected
 
 
+@pytest.mark.parametrize("items", [["n", 1], ["b", "h"]], ids=str)
+def test_a_history_shares_its_batch_with_a_user(switch, items):
+    """Some exports give all inputs the same names of dimensions."""
+    nodes = [models.node("ReduceMax", ["seen"], ["most"], axes=[1]),
+             models.node("Concat", ["user", "most"], ["tower"], axis=1),
+             models.node("ReduceSum", ["tower"], ["sum"], keepdims=0),
+             models.node("ReduceMax", ["x"], ["own"], axes=[1], keepdims=0),
+             models.node("Add", ["own", "sum"], ["y"])]
+    inputs = [("x", T.FLOAT, items), ("user", T.FLOAT, ["b", 1]), ("seen", T.FLOAT, ["b", "h"])]
+    fleet = switch(models.model(nodes, inputs, [("y", T.FLOAT, items[:1])]), "listwise = true")
+    assert fleet.scores(IDS, {"user": [10], "seen": [1, 2]}, x=IDS) == {7: 19, 8: 20, 9: 21}
+
+
 def test_a_listwise_model_may_fix_a_batch_that_comes_second(switch):
     model = models.above_the_mean(["n", 1, 2], [1], ["n", 1, 1], [-1, 1, 1])
     assert switch(model, "listwise = true").scores(IDS, {"user": [2.0]}, x=X) == LINEAR
@@ -351,6 +364,28 @@ class TestAModelThatTakesNoMadeUpItems:
         serve(shop, that_rejects_zeros(nodes, {"x": [None, None], "seen": [None]}, None))
         assert shop.scores(IDS, {"seen": [10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
         assert "needs a sample" in shop.error(IDS, {"seen": [10, 10]}, x=IDS)
+
+    def test_may_limit_the_length_of_its_history(self, shop):
+        nodes = [models.node("Constant", [], ["positions"], value_ints=[0] * 8),
+                 models.node("Shape", ["seen"], ["sizes"]),
+                 models.node("Gather", ["sizes", "one"], ["length"]),
+                 models.node("Gather", ["positions", "length"], ["position"]),
+                 models.node("Add", ["seen", "position"], ["placed"]),
+                 models.node("ReduceMax", ["placed"], ["most"], axes=[1]),
+                 models.node("ReduceSum", ["most"], ["sum"]), models.node("Add", ["x", "sum"], ["own"])]
+        serve(shop, that_rejects_zeros(nodes, {"x": ["n"], "seen": ["b", "h"]}, "n"))
+        assert shop.scores(IDS, {"seen": [1, 2, 3, 10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
+
+    @pytest.mark.parametrize("top", [2, 5, 20])
+    def test_may_take_no_short_list(self, shop, top):
+        nodes = [models.node("Constant", [], ["top"], value_ints=[top]),
+                 models.node("TopK", ["x", "top"], ["best", "where"], axis=0),
+                 models.node("ReduceMax", ["best"], ["most"]),
+                 models.node("ReduceSum", ["seen", "one"], ["sum"], keepdims=0),
+                 models.node("Add", ["sum", "most"], ["gain"]), models.node("Add", ["x", "gain"], ["own"])]
+        serve(shop, that_rejects_zeros(nodes, {"x": [None], "seen": [None, None]}, None), "listwise = true")
+        ids = list(range(1, 31))
+        assert shop.scores(ids, {"seen": [4, 6]}, answer_items=1, x=ids) == {30: 70}
 
     @pytest.mark.parametrize("items, users", [(None, None), ("n", "u")])
     def test_gets_a_context_for_each_row_that_needs_one(self, shop, items, users):

@@ -117,6 +117,20 @@ TEST_F(Layouts, NorIsNoiseThatComesWithTheSizeOfABatch) {
   EXPECT_THAT(Scores({1, 2, 9}), ElementsAre(5, 6, 13));
 }
 
+TEST_F(Layouts, NoRequestWaitsForTrialsOfWhatTheNamesSettle) {
+  model_->ports = {
+      {{"x", Element::kFloat, {-1, -1}, {"n", "w"}}, {"user", Element::kFloat, {-1, 1}, {"n", ""}}},
+      {{"y", Element::kFloat, {-1}, {"n"}}}};
+  int64_t most_rows = 0;
+  model_->rejects = [&](const Shape& shape, std::span<float> values) {
+    if (std::ranges::min(values) < 1) return true;
+    most_rows = std::max(most_rows, shape.front());
+    return false;
+  };
+  EXPECT_THAT(Scores({1, 9}), testing::SizeIs(2));
+  EXPECT_EQ(most_rows, 2);
+}
+
 TEST_F(KnownBugOfLayouts, AServedModelOfIndependentItemsGetsItsUserOnce) {
   model_->items_first = false;
   model_->ports.inputs.push_back({"user", Element::kFloat, {-1, 1}});

@@ -45,17 +45,19 @@ bool ColdLengths::Doubts(const Feed& feed) const {
 
 absl::Status ColdLengths::FindBy(const Mapping& cold, const Rows& list, Time due) {
   if (Found() != nullptr) return absl::OkStatus();
-  // A bad value is told by its own error.
-  const Rows first{list.feed, list.positions.first(1), list.scores};
-  if (absl::Status alone = cold.ScoreInOwnLayout({&first, 1}, due); !alone.ok()) return alone;
   Samples samples;
   for (size_t index = 0; index < cold.inputs().size(); ++index) {
     const Input& input = cold.inputs()[index];
     samples[input.port.name] =
         SampleOf(input, list.feed->columns[index], list.feed->widths[index], list.positions.front());
   }
-  absl::StatusOr<Mapping> found = find_(std::move(samples));
-  if (!found.ok()) return found.status();
+  absl::StatusOr<Mapping> found = find_(std::move(samples), static_cast<int>(list.positions.size()));
+  if (!found.ok()) {
+    // A bad value is told by its own error.
+    const Rows first{list.feed, list.positions.first(1), list.scores};
+    const absl::Status alone = cold.ScoreInOwnLayout({&first, 1}, due);
+    return alone.ok() ? found.status() : alone;
+  }
   const std::lock_guard lock(mutex_);
   if (found_ == nullptr) found_ = std::make_unique<const Mapping>(*std::move(found));
   return absl::OkStatus();

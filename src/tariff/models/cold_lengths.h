@@ -13,8 +13,9 @@ namespace tariff::models {
 class ColdLengths {
  public:
   using Samples = std::map<std::string, Sample>;
-  // Gives the mapping that trials with these samples find. Lanes call it, perhaps several at once.
-  using Finder = std::function<absl::StatusOr<Mapping>(Samples)>;
+  // Gives the mapping that trials find with these samples, from a list of so many items. Lanes call it,
+  // perhaps several at once.
+  using Finder = std::function<absl::StatusOr<Mapping>(Samples, int items)>;
 
   explicit ColdLengths(Finder find) : find_(std::move(find)) {}
 

@@ -53,9 +53,12 @@ MadeUp::MadeUp(const Mapping& mapping, int items, std::span<const int> widths)
     Random random(index);
     const int rows = input.per_item ? items : 1;
     const int64_t width = widths.empty() || !input.Takes(widths[index]) ? input.width : widths[index];
-    // A list of one could be broadcast to the items' length, and one of two pass for classes.
-    for (int row = 0; row < (list != nullptr ? 3 : rows); ++row)
+    // A list of one could be broadcast to the items' length, and one of two pass for classes. A longer sample
+    // stays as it is, since the model may limit its length.
+    for (int row = 0; row < (list != nullptr ? 3 : rows); ++row) {
+      if (list != nullptr && CountOf(values_[index]) >= 3 * input.width) break;
       MakeUp(mapping.spec(), input, width, random, values_[index]);
+    }
     feed_.inputs.push_back(&input);
     feed_.widths.push_back(CountOf(values_[index]) / rows);
     feed_.columns.push_back({{&values_[index], feed_.widths.back(), !input.per_item}});

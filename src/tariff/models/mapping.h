@@ -65,7 +65,7 @@ class Mapping {
     std::set<std::string> own_lengths{};
     // Whether such an input of [?, ?, ...], beside items on the first axis, is [length, batch, ...].
     bool batch_second = true;
-    // The inputs whose first dimension is the batch, though the items' inputs have theirs second.
+    // The inputs whose first dimension is the batch, though the items' inputs have none there.
     std::set<std::string> batches_first{};
     // The list has the output's fixed length, so any open dimension is a context's.
     bool fixed_list = false;

@@ -164,16 +164,37 @@ std::string NameOf(const Port& port, size_t axis) {
   return axis < port.dimension_names.size() ? port.dimension_names[axis] : "";
 }
 
-// Whether the inputs of their own length have a second dimension that is named like one of the items' inputs.
+// Whether an input of its own length shares the name of its second dimension, and not that of its first, with
+// one of the items' inputs.
 bool NamesABatchSecond(const Mapping::Layout& layout, const Model& model) {
-  std::set<std::string> of_items;
-  for (const Port& port : model.signature().inputs) {
-    if (!layout.own_lengths.contains(port.name)) of_items.insert(NameOf(port, 1));
-  }
-  of_items.erase("");
-  return std::ranges::any_of(model.signature().inputs, [&](const Port& port) {
-    return layout.own_lengths.contains(port.name) && of_items.contains(NameOf(port, 1));
+  const std::vector<Port>& inputs = model.signature().inputs;
+  return std::ranges::any_of(inputs, [&](const Port& port) {
+    if (!layout.own_lengths.contains(port.name) || NameOf(port, 1).empty()) return false;
+    return std::ranges::any_of(inputs, [&](const Port& other) {
+      return !layout.own_lengths.contains(other.name) && NameOf(other, 1) == NameOf(port, 1) &&
+             NameOf(other, 0) != NameOf(port, 0);
+    });
   });
+}
+
+// The layout with its histories as [batch, length], if that runs. A user of [batch, 4] shares their batch,
+// and so has only seemed to have a length.
+Mapping::Layout WithBatchesFirst(const Mapping::Layout& layout, const ScorerSpec& spec,
+                                 const std::shared_ptr<Model>& model, int items) {
+  const std::vector<Port>& inputs = model->signature().inputs;
+  std::vector<size_t> users;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    if (layout.own_lengths.contains(inputs[index].name) && !IsOpen(inputs[index], 1)) users.push_back(index);
+  }
+  std::vector<std::vector<size_t>> sets = SetsToTry(users, kMostCombined);
+  sets.emplace(sets.begin());
+  for (const std::vector<size_t>& set : sets) {
+    Mapping::Layout tried = layout;
+    tried.batch_second = false;
+    for (const size_t index : set) tried.batches_first.insert(tried.own_lengths.extract(inputs[index].name));
+    if (!tried.own_lengths.empty() && TryLayout(spec, model, tried, items).ok()) return tried;
+  }
+  return layout;
 }
 
 // For a model that takes no made-up items. The items' dimension is the one that the output names too.
@@ -194,33 +215,34 @@ Mapping::Layout WithNamedLengths(size_t axis, const ScorerSpec& spec, const std:
 }
 
 // An input that runs with any length has its own, unless the model names it like the items'. Runs overrule
-// the names only by an effect that they show, never by one that they miss.
-Mapping::Layout WithOwnLengths(size_t axis, ScorerSpec spec, const std::shared_ptr<Model>& model) {
+// the names only by an effect that they show, never by one that they miss. The model may limit the length of
+// a list, so trials have `or_items` if it does not take the usual number.
+Mapping::Layout WithOwnLengths(size_t axis, ScorerSpec spec, const std::shared_ptr<Model>& model,
+                               int or_items = kFewItems) {
   // A server may join calls along the first axis, where uneven lengths would shift other calls' rows.
   if (axis == 0 && !spec.server.empty()) return {axis};
   const auto is_open = [&](const Port& port) { return IsOpen(port, axis); };
   if (std::ranges::count_if(model->signature().inputs, is_open) < 2) return {axis};
   spec.batch_items.reset();
-  // The model may limit the length of a list.
-  const int items = ScoresEachItem(spec, model, {axis}) ? kTellingItems : kFewItems;
-  if (items == kFewItems && !TryLayout(spec, model, {axis}, items).ok())
+  const int items = ScoresEachItem(spec, model, {axis}) ? kTellingItems : or_items;
+  if (items == or_items && !TryLayout(spec, model, {axis}, items).ok())
     return WithNamedLengths(axis, spec, model);
   Mapping::Layout layout = WithFreeLengths(axis, spec, model, items, is_open);
   if (layout.own_lengths.empty()) return layout;
-  if (axis == 0 && !NamesABatchSecond(layout, *model)) {
-    layout.batch_second = false;
-    layout.batch_second = !TryLayout(spec, model, layout, items).ok();
-  }
+  if (axis == 0 && !NamesABatchSecond(layout, *model)) layout = WithBatchesFirst(layout, spec, model, items);
   if (ListEffectIn({axis}, spec, model) > kRounding) return layout;
   // Its rows pair with the items', as on the diagonal of two towers' product.
   if (ListEffectIn(layout, spec, model) > kRounding) return {axis};
   std::set<std::string> of_items;
   for (const Port& port : model->signature().inputs) {
-    if (!layout.own_lengths.contains(port.name)) of_items.insert(NameOf(port, axis));
+    if (!layout.own_lengths.contains(port.name) && !layout.batches_first.contains(port.name))
+      of_items.insert(NameOf(port, axis));
   }
   of_items.erase("");
   for (const Port& port : model->signature().inputs) {
-    if (of_items.contains(NameOf(port, axis))) layout.own_lengths.erase(port.name);
+    if (!of_items.contains(NameOf(port, axis))) continue;
+    layout.own_lengths.erase(port.name);
+    layout.batches_first.erase(port.name);
   }
   return layout;
 }
@@ -335,27 +357,35 @@ absl::StatusOr<Checked> CheckInItsLayout(const ScorerSpec& spec, const std::shar
   return checked;
 }
 
-absl::StatusOr<Mapping> FindLengths(size_t axis, const ScorerSpec& spec,
-                                    const std::shared_ptr<Model>& model) {
+// A model may take no short list, as with a top k, so the request's own number of items is tried too.
+absl::StatusOr<Mapping> FindLengths(size_t axis, const ScorerSpec& spec, const std::shared_ptr<Model>& model,
+                                    int requested) {
   ScorerSpec unsplit = spec;
   unsplit.batch_items.reset();
-  const absl::Status tried = TryLayout(unsplit, model, {axis}, kFewItems);
+  int items = kFewItems;
+  absl::Status tried = TryLayout(unsplit, model, {axis}, items);
+  for (const int more : {kTellingItems, requested}) {
+    if (tried.ok() || absl::IsUnavailable(tried)) break;
+    if (more > items && TryLayout(unsplit, model, {axis}, more).ok()) {
+      items = more;
+      tried = absl::OkStatus();
+    }
+  }
   if (absl::IsUnavailable(tried) || absl::IsFailedPrecondition(tried)) return tried;
   if (!tried.ok()) {
     return absl::InvalidArgumentError(
         "no trial shows whether the model takes its context once or for each item. State a sample, or name "
-        "its "
-        "dimensions");
+        "its dimensions");
   }
-  return Mapping::Make(spec, model, WithOwnLengths(axis, spec, model));
+  return Mapping::Make(spec, model, WithOwnLengths(axis, spec, model, items));
 }
 
 // For a model that takes no made-up items: leaves to a request the lengths that its names do not settle.
-// They settle none while the items' axis is open too.
+// They settle none while the items' axis is open too, unless the output has room for only one.
 void DeferLengths(Mapping& mapping, const std::shared_ptr<Model>& model, bool rivalled) {
   const size_t axis = mapping.axis();
   int open = 0;
-  bool named = !rivalled;
+  bool named = !rivalled || !IsOpen(mapping.output(), 1);
   for (const Input& input : mapping.inputs()) {
     const Port& port = input.port;
     if (!input.per_item || !IsOpen(port, axis)) continue;
@@ -364,13 +394,14 @@ void DeferLengths(Mapping& mapping, const std::shared_ptr<Model>& model, bool ri
     named = named && !name.empty() && std::ranges::count(mapping.output().dimension_names, name) > 0;
   }
   if (named || open < 2 || (axis == 0 && !mapping.spec().server.empty())) return;
-  mapping.set_cold_lengths(std::make_shared<ColdLengths>(
-      [axis, model, stated = mapping.spec()](ColdLengths::Samples samples) -> absl::StatusOr<Mapping> {
+  mapping.set_cold_lengths(
+      std::make_shared<ColdLengths>([axis, model, stated = mapping.spec()](
+                                        ColdLengths::Samples samples, int items) -> absl::StatusOr<Mapping> {
         ScorerSpec spec = stated;
         spec.samples = std::move(samples);
-        absl::StatusOr<Mapping> found = FindLengths(axis, spec, model);
+        absl::StatusOr<Mapping> found = FindLengths(axis, spec, model, items);
         if (!found.ok() || spec.server.empty()) return found;
-        absl::StatusOr<Mapping> again = FindLengths(axis, spec, model);
+        absl::StatusOr<Mapping> again = FindLengths(axis, spec, model, items);
         if (!again.ok() || again->HasLayoutsOf(*found)) return again;
         return absl::InternalError(kChecksDisagree);
       }));

@@ -365,6 +365,12 @@ class TestAModelThatTakesNoMadeUpItems:
         assert shop.scores(IDS, {"seen": [10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
         assert "needs a sample" in shop.error(IDS, {"seen": [10, 10]}, x=IDS)
 
+    def test_gets_a_named_user_once_that_it_cannot_take_repeated(self, shop):
+        nodes = [models.node("Reshape", ["user", "shape"], ["row"]),
+                 models.node("Add", ["x", "row"], ["own"])]
+        serve(shop, that_rejects_zeros(nodes, {"x": ["n", "width"], "user": ["b", 1]}, "n"))
+        assert shop.scores(IDS, {"user": [10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
+
     def test_may_limit_the_length_of_its_history(self, shop):
         nodes = [models.node("Constant", [], ["positions"], value_ints=[0] * 8),
                  models.node("Shape", ["seen"], ["sizes"]),

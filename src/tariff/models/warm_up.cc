@@ -357,27 +357,34 @@ absl::StatusOr<Checked> CheckInItsLayout(const ScorerSpec& spec, const std::shar
   return checked;
 }
 
-// A model may take no short list, as with a top k, so the request's own number of items is tried too.
+// How many items the layout scores in a trial. A model may take no short list, as with a top k, so the
+// request's own number is tried too.
+absl::StatusOr<int> ItemsThatRun(ScorerSpec spec, const std::shared_ptr<Model>& model,
+                                 const Mapping::Layout& layout, int requested) {
+  spec.batch_items.reset();
+  const absl::Status tried = TryLayout(spec, model, layout, kFewItems);
+  if (tried.ok()) return kFewItems;
+  if (absl::IsUnavailable(tried)) return tried;
+  if (ScoresEachItem(spec, model, layout)) return kTellingItems;
+  if (requested > kFewItems && TryLayout(spec, model, layout, requested).ok()) return requested;
+  return tried;
+}
+
 absl::StatusOr<Mapping> FindLengths(size_t axis, const ScorerSpec& spec, const std::shared_ptr<Model>& model,
                                     int requested) {
-  ScorerSpec unsplit = spec;
-  unsplit.batch_items.reset();
-  int items = kFewItems;
-  absl::Status tried = TryLayout(unsplit, model, {axis}, items);
-  for (const int more : {kTellingItems, requested}) {
-    if (tried.ok() || absl::IsUnavailable(tried)) break;
-    if (more > items && TryLayout(unsplit, model, {axis}, more).ok()) {
-      items = more;
-      tried = absl::OkStatus();
-    }
+  const absl::StatusOr<int> items = ItemsThatRun(spec, model, {axis}, requested);
+  if (items.ok()) return Mapping::Make(spec, model, WithOwnLengths(axis, spec, model, *items));
+  if (absl::IsUnavailable(items.status())) return items.status();
+  // It takes no repeated context, so its names stand if it runs with one row of that.
+  const Mapping::Layout named = WithNamedLengths(axis, spec, model);
+  if (axis == 0 && !named.own_lengths.empty() &&
+      ItemsThatRun(spec, model, {.axis = axis, .batches_first = named.own_lengths}, requested).ok()) {
+    return Mapping::Make(spec, model, named);
   }
-  if (absl::IsUnavailable(tried) || absl::IsFailedPrecondition(tried)) return tried;
-  if (!tried.ok()) {
-    return absl::InvalidArgumentError(
-        "no trial shows whether the model takes its context once or for each item. State a sample, or name "
-        "its dimensions");
-  }
-  return Mapping::Make(spec, model, WithOwnLengths(axis, spec, model, items));
+  if (absl::IsFailedPrecondition(items.status())) return items.status();
+  return absl::InvalidArgumentError(
+      "no trial shows whether the model takes its context once or for each item. State a sample, or name its "
+      "dimensions");
 }
 
 // For a model that takes no made-up items: leaves to a request the lengths that its names do not settle.

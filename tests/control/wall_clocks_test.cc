@@ -146,6 +146,13 @@ class OverdueCap : public WallClocks, public testing::WithParamInterface<double>
     RunFor(5s);
   }
   int West() { return *store().newest()->FindRegion("west"); }
+  NodeId StandbyOf(int region) {
+    return std::ranges::min(run_.fleet().layout().Find(Kind::kMatcher, region), {}, [&](NodeId node) {
+      lab::sim::Metrics metrics;
+      run_.fleet().role(node)->Collect(metrics);
+      return metrics.Sum("tariff_matcher_attached_hosts");
+    });
+  }
   void CutOffRoutersOf(int region) {
     std::set<NodeId> away;
     for (const Kind kind : {Kind::kMatcher, Kind::kGateway, Kind::kHost})
@@ -339,12 +346,7 @@ TEST_F(OverdueCapOfManyLanes, GivesDepthNoneOfWhatIsKeptForBaselines) {
 TEST_F(OverdueCap, CountsARegionThatIsCutOffThoughItsDeadStandbyWasRetired) {
   ASSERT_TRUE(SetCap(kNoon, TrueTime() + 9, 0).has_changed());
   RunFor(1s);
-  const NodeId standby =
-      std::ranges::min(run_.fleet().layout().Find(Kind::kMatcher, West()), {}, [&](NodeId node) {
-        lab::sim::Metrics metrics;
-        run_.fleet().role(node)->Collect(metrics);
-        return metrics.Sum("tariff_matcher_attached_hosts");
-      });
+  const NodeId standby = StandbyOf(West());
   wire::AdminRequest request;
   request.mutable_change()->mutable_retire()->add_names(
       dynamic_cast<const MeshRole&>(*run_.fleet().role(standby)).self().name());
@@ -355,6 +357,31 @@ TEST_F(OverdueCap, CountsARegionThatIsCutOffThoughItsDeadStandbyWasRetired) {
   for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
   RunFor(5s);
   EXPECT_LE(LanesSpentIn(2s), 1.05 * 3);
+}
+
+// The census keeps the hosts that went with the standbys, since they may only be cut off together.
+class OverdueCapBesideReplacedHosts : public OverdueCap {
+ protected:
+  void Begin(double share) {
+    for (const int region : {0, 1}) engine().Kill(StandbyOf(region));
+    Restart(All(Kind::kHost));
+    RunFor(6s);
+    share_ = share;
+    ASSERT_TRUE(SetCap(kNoon, TrueTime() + 5, 0).has_changed());
+    for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
+    RunFor(6s);
+  }
+};
+
+TEST_F(OverdueCapBesideReplacedHosts, CostsNoBaselines) {
+  Begin(0.18);
+  EXPECT_EQ(RefusalsIn(3s), 0);
+  EXPECT_LE(LanesSpentIn(2s), 6 * share_);
+}
+
+TEST_F(OverdueCapBesideReplacedHosts, IsMadeUpForThoughTheHeardOnesAloneWouldKeepIt) {
+  Begin(0.99);
+  EXPECT_LE(LanesSpentIn(2s), 1.3 * 200 * 0.003);
 }
 
 // Two of east's three hosts are not in the census, the store is down, and a cap of 3 lanes starts in 8 s.

@@ -96,6 +96,7 @@ void OverdueCaps::Update(Time now, const wire::FleetTime& time, const Snapshot& 
 
 OverdueCaps::Count OverdueCaps::Recount(Time now, const Snapshot& snapshot, const std::vector<Heard>& heard) {
   Count count;
+  double all = 0;
   double known = 0;
   for (int index = 0; index < std::ssize(regions_); ++index) {
     Region& region = regions_[index];
@@ -105,12 +106,16 @@ OverdueCaps::Count OverdueCaps::Recount(Time now, const Snapshot& snapshot, cons
         (its.any_matcher && (row == nullptr || its.informed_matchers == row->matchers_size())) ||
         (row != nullptr && row->reached() >= change_);
     region.NoteLive(now, its.live);
-    // Hosts that pass for replaced, as all do after a retirement, can still spend beside a silent matcher.
+    // Replaced hosts can still spend beside a silent matcher. Most are dead, so they cost only depth.
     const bool misses_matchers = row != nullptr && its.counted_matchers < row->matchers_size();
     const double lanes = std::max(region.most_lanes, misses_matchers ? static_cast<double>(row->lanes()) : 0);
     const double silent = std::max(lanes - its.live, 0.0);
+    // After a retirement all silent hosts pass for replaced, even if too few have been heard in their place.
+    const double unreplaced =
+        region.most_lanes > 0 ? std::clamp(snapshot.expected_lanes().regions[index], region.most_lanes, lanes) : lanes;
     count.heard += its.usable;
-    count.working.fleet += count.working.regions.emplace_back(its.usable + silent);
+    count.working.fleet += count.working.regions.emplace_back(its.usable + std::max(unreplaced - its.live, 0.0));
+    all += its.usable + silent;
     count.room += its.room;
     wire::Absence::Region& absent = *count.absence.add_regions();
     absent.set_heard_lanes(static_cast<float>(its.usable));
@@ -121,7 +126,7 @@ OverdueCaps::Count OverdueCaps::Recount(Time now, const Snapshot& snapshot, cons
     known += absent.known_lanes();
   }
   const auto takes_more = [&](const wire::Absence::Region& region) {
-    return region.silent_lanes() > 0 && (!region.informed() || known < count.working.fleet);
+    return region.silent_lanes() > 0 && (!region.informed() || known < all);
   };
   if (std::ranges::none_of(count.absence.regions(), takes_more)) count.absence.Clear();
   return count;

@@ -17,8 +17,9 @@ using Policy = wire::Policy;
 constexpr int64_t kLeadSeconds = 3;
 // Half of that lead, so that the planner has had time to store the start, and hosts have time to obey.
 constexpr int64_t kGraceMs = 1500;
-// A beat states no ceiling as 0.
+// A ceiling of 0 or 1 stands for none.
 constexpr double kLeastCeiling = 1e-6;
+constexpr float kMostCeiling = 1 - kLeastCeiling;
 
 void Append(double lanes, LaneTotals& totals) {
   totals.regions.push_back(lanes);
@@ -87,7 +88,7 @@ LaneTotals CountedLanes(const wire::State& state) {
 std::map<std::string, float> CeilingsForOverdueCaps(const wire::FleetTime& time, const Policy& policy,
                                                     const LaneTotals& lanes, const wire::Absence& absence) {
   std::map<std::string, float> ceilings = EqualShares(time, policy, lanes);
-  if (ceilings.empty() || absence.regions_size() != policy.regions_size()) return ceilings;
+  if (absence.regions_size() != policy.regions_size()) return ceilings;
   LaneTotals heard;
   LaneTotals known;
   for (const wire::Absence::Region& region : absence.regions()) {
@@ -102,8 +103,8 @@ std::map<std::string, float> CeilingsForOverdueCaps(const wire::FleetTime& time,
     Append(region.silent_lanes() * share, taken);
   }
   for (const auto& [region, left] : EqualShares(time, policy, heard, taken)) {
-    if (ceilings.contains(region))
-      ceilings[region] = std::min(ceilings[region], std::max(left, absence.least_ceiling()));
+    float& ceiling = ceilings.try_emplace(region, kMostCeiling).first->second;
+    ceiling = std::min(ceiling, std::max(left, absence.least_ceiling()));
   }
   return ceilings;
 }

@@ -9,6 +9,7 @@
 
 #include "control/small_fleet.h"
 #include "tariff/admin/receipts.h"
+#include "tariff/budget/terms.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -146,11 +147,14 @@ class OverdueCap : public WallClocks, public testing::WithParamInterface<double>
     RunFor(5s);
   }
   int West() { return *store().newest()->FindRegion("west"); }
+  double MetricOf(NodeId node, const char* name) {
+    lab::sim::Metrics metrics;
+    run_.fleet().role(node)->Collect(metrics);
+    return metrics.Sum(name);
+  }
   NodeId StandbyOf(int region) {
     return std::ranges::min(run_.fleet().layout().Find(Kind::kMatcher, region), {}, [&](NodeId node) {
-      lab::sim::Metrics metrics;
-      run_.fleet().role(node)->Collect(metrics);
-      return metrics.Sum("tariff_matcher_attached_hosts");
+      return MetricOf(node, "tariff_matcher_attached_hosts");
     });
   }
   void CutOffRoutersOf(int region) {
@@ -471,6 +475,23 @@ TEST_F(OverdueCapForProducts, GivesABusyOneWhatAnothersBaselinesLeave) {
   // Of 450. West's hosts may be spending 3 lanes.
   EXPECT_LT(RefusalsIn(3s), 45);
   EXPECT_LE(LanesSpentIn(1s), 0.2 * 18 / 2);
+}
+
+TEST_F(OverdueCapForProducts, AHostThatChangesMatcherTakesBackItsShareOnlyOnceItMustHaveBeenMissed) {
+  RunFor(3s);
+  const int zone = *store().newest()->FindRegion("zone");
+  const auto allowance = [&](NodeId host) { return MetricOf(host, "tariff_host_allowance"); };
+  const NodeId mover = std::ranges::min(run_.fleet().layout().Find(Kind::kHost, zone), {}, allowance);
+  const double its_own = allowance(mover);
+  const NodeId standby = StandbyOf(zone);
+  Cut([this, mover, standby](NodeId a, NodeId b) {
+    return a == mover && b != standby && Is(b, Kind::kMatcher);
+  });
+  RunFor(budget::kSilence);
+  EXPECT_EQ(MetricOf(standby, "tariff_matcher_attached_hosts"), 1);
+  EXPECT_EQ(allowance(mover), its_own);
+  RunFor(2s);
+  EXPECT_GT(allowance(mover), its_own);
 }
 
 // One host holds `ads`, whose baselines need more than an equal share of the cap, and its matcher has no

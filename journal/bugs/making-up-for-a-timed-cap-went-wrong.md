@@ -11,7 +11,9 @@
 | 82% of a quiet fleet's requests were refused. | That share was too thin for one baseline. | Room for four more baselines a second on each lane. | none refused | `OverdueCapOfAQuietFleet.*` |
 
 **Cost.** Without coordinators, the room for baselines stays what it was, so baselines that then grow by over 30% can be refused beside a dead region. A host that changes matcher takes no higher ceiling for 1.7 s,
-since its former matcher may have given its share to others. Beside a silent region that could spend the whole cap, there is no depth.
+since its former matcher may have given its share to others (`*AHostThatChangesMatcherTakesBack*`; in that simulated case the former matcher misses it within 0.3 s). Beside a silent region that could spend the whole cap, there is no depth.
+
+A product whose load leaps finds its hosts' share lent to another: a leap from 20 to 150 requests a second had about a quarter refused for its first second (two leaps, real processes).
 
 **Rejected on paper.**
 

@@ -153,9 +153,8 @@ class OverdueCap : public WallClocks, public testing::WithParamInterface<double>
     return metrics.Sum(name);
   }
   NodeId StandbyOf(int region) {
-    return std::ranges::min(run_.fleet().layout().Find(Kind::kMatcher, region), {}, [&](NodeId node) {
-      return MetricOf(node, "tariff_matcher_attached_hosts");
-    });
+    return std::ranges::min(run_.fleet().layout().Find(Kind::kMatcher, region), {},
+                            [&](NodeId node) { return MetricOf(node, "tariff_matcher_attached_hosts"); });
   }
   void CutOffRoutersOf(int region) {
     std::set<NodeId> away;

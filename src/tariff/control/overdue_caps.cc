@@ -112,9 +112,11 @@ OverdueCaps::Count OverdueCaps::Recount(Time now, const Snapshot& snapshot, cons
     const double silent = std::max(lanes - its.live, 0.0);
     // After a retirement all silent hosts pass for replaced, even if too few have been heard in their place.
     const double unreplaced =
-        region.most_lanes > 0 ? std::clamp(snapshot.expected_lanes().regions[index], region.most_lanes, lanes) : lanes;
+        region.most_lanes > 0 ? std::clamp(snapshot.expected_lanes().regions[index], region.most_lanes, lanes)
+                              : lanes;
     count.heard += its.usable;
-    count.working.fleet += count.working.regions.emplace_back(its.usable + std::max(unreplaced - its.live, 0.0));
+    count.working.fleet +=
+        count.working.regions.emplace_back(its.usable + std::max(unreplaced - its.live, 0.0));
     all += its.usable + silent;
     count.room += its.room;
     wire::Absence::Region& absent = *count.absence.add_regions();

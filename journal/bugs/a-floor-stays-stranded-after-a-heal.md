@@ -9,4 +9,4 @@
 **Why it is open.** We considered freeing the floor of a closed owner once its heirs have revoked its wills. That can overspend: a successor may have started behind the partition, and have taken the floor from the lodgers (rule 16).
 A sound fix must show that no host is missing, which only the census knows. It was not built.
 
-**Test,** expected to fail: `KnownBugOfHeirs.*`.
+**Test,** expected to fail: `KnownBugOfHeirs.AFloorStays*`.

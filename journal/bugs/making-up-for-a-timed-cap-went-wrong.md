@@ -13,7 +13,8 @@
 **Cost.** Without coordinators, the room for baselines stays what it was, so baselines that then grow by over 30% can be refused beside a dead region. A host that changes matcher takes no higher ceiling for 1.7 s,
 since its former matcher may have given its share to others (`*AHostThatChangesMatcherTakesBack*`; in that simulated case the former matcher misses it within 0.3 s). Beside a silent region that could spend the whole cap, there is no depth.
 
-A product whose load leaps finds its hosts' share lent to another: a leap from 20 to 150 requests a second had about a quarter refused for its first second (two leaps, real processes).
+A product whose load leaps finds its hosts' share lent to another: a leap from 20 to 150 requests a second had 26 to 31% refused in its first second, on real processes (`KnownBugOfLentCeilings.*`).
+The lending stays, since without it the busy product was refused for as long as the store was down.
 
 **Rejected on paper.**
 

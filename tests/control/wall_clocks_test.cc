@@ -449,16 +449,18 @@ TEST_F(KnownBugOfOverdueCaps, OneThatHasBegunOutlastsItsEndWhileTheStoreIsDown) 
 }
 
 // Only the class `rare` holds `ads`, and only a third region has those `hosts`.
-std::string WithAds(const std::string& hosts) {
+std::string WithAds(const std::string& hosts, const std::string& rate = "100",
+                    const std::string& ads_share = "0.5") {
   return R"(
       products.feed = { salt = 1 }
       products.ads = { salt = 2 }
       surfaces.home = { product = "feed", share = 0.5, value_median = 1, value_sigma = 0.9 }
-      surfaces.ads = { product = "ads", share = 0.5, value_median = 1, value_sigma = 0.9 }
       classes.gen2 = { lanes = 1, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["feed"] }
       classes.rare = { lanes = 1, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["ads"] }
-      regions.zone = { rate = 100, rtt_ms = { east = 2, west = 2 }, hosts = )" +
-         hosts + " }";
+      regions.zone = { rtt_ms = { east = 2, west = 2 }, hosts = )" +
+         hosts + ", rate = " + rate + R"( }
+      surfaces.ads = { product = "ads", value_median = 1, value_sigma = 0.9, share = )" +
+         ads_share + " }";
 }
 
 // The hosts of `ads` are far busier than the mean.
@@ -507,6 +509,34 @@ TEST_F(KnownBugOfOverdueCapsForProducts, OneIsRefusedBesideAnothersDepthWhileThe
   ASSERT_EQ(RefusalsIn(2s), 0);
   const double refused = RefusalsIn(5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(refused, 20), "refused");
+}
+
+// The hosts of `ads` borrow from the others, and the load of both leaps at 12 s.
+class KnownBugOfLentCeilings : public OverdueCap {
+ protected:
+  KnownBugOfLentCeilings()
+      : OverdueCap(
+            WithAds("{ gen2 = 4, rare = 2 }", "[[0, 400], [12, 400], [12.01, 3200]]", /*ads_share=*/"4.5")) {}
+
+  double RefusalsOfFeed() {
+    return run_.fleet().Scrape(Kind::kGateway).Sum("tariff_gateway_product_refusals_total", "product=feed");
+  }
+};
+
+TEST_F(KnownBugOfLentCeilings, AProductIsRefusedAtTheStartOfASurgeThatItsEqualShareCarries) {
+  // So that no other region takes its overflow.
+  Cut([this, &nodes = run_.fleet().layout().nodes](NodeId a, NodeId b) {
+    return Is(a, Kind::kGateway) && (Is(b, Kind::kGateway) || Is(b, Kind::kMatcher)) &&
+           nodes[a].region != nodes[b].region;
+  });
+  share_ = 0.3;
+  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 5, 0).has_changed());
+  for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
+  run_.RunUntil(12s);
+  const double before = RefusalsOfFeed();
+  RunFor(1s);
+  const double refused = RefusalsOfFeed() - before;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(refused, 10), "refused");
 }
 
 class OneWrongClock : public WallClocks, public testing::WithParamInterface<int> {};

@@ -201,6 +201,29 @@ TEST(KnownBugOfHeirs, AFloorStaysStrandedIfItsOwnerRestartsAndStopsAroundARestar
   KNOWN_TO_FAIL(EXPECT_GT(trial.Lanes(34s, 36s), 0.85 * kCap));
 }
 
+// The other standbys, which have just had a planner, come over to their side of the cut.
+TEST(KnownBugOfHeirs, LodgersLoseTheirFloorIfTheCutMoves) {
+  Reshaping trial(Script(20s, "cell_hosts = 6\nregions.east = { hosts = { gen2 = 12 }, rate = 200 }"),
+                  WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(kCap); }));
+  trial.Until(8s);
+  std::vector<NodeId> matchers = trial.All(Kind::kMatcher);
+  std::ranges::stable_sort(matchers, std::greater(),
+                           [&](NodeId node) { return trial.Metric(node, "tariff_matcher_attached_hosts"); });
+  std::set<sim::MachineId> away = {matchers.back()};
+  for (const Kind kind : {Kind::kHost, Kind::kGateway})
+    std::ranges::copy(trial.All(kind), std::inserter(away, away.end()));
+  trial.Partition(away);
+  trial.Until(10s);
+  trial.Kill({matchers.front()});
+  trial.Until(12700ms);
+  away.insert(matchers.begin(), matchers.end());
+  trial.Partition(away);
+  trial.Finish();
+  EXPECT_TRUE(trial.run().fleet().leased_peak().Fits());
+  EXPECT_EQ(trial.Unanswered(11s, 12s), 0);
+  KNOWN_TO_FAIL(EXPECT_EQ(trial.Unanswered(18s), 0));
+}
+
 // Their floor has been freed, and only a planner can grant it again.
 TEST(KnownBugOfTakeovers, HostsThatWereCutOffLongBeforeTheCoordinatorsDiedHaveNoFloor) {
   Shard trial(23s, 100);

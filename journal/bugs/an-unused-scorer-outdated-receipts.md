@@ -6,9 +6,12 @@
 
 **Cause.** A receipt carried the catalog's layout, which covers the position of every scorer.
 
-**Fix.** A receipt follows a catalog of only the scorers that depths use, in the order of their first use. Gateways that remember earlier catalogs would have lost them in a restart.
+**Fix.** A receipt also names the layout of a catalog of only the scorers that depths use, in the order of their first use. Gateways that remember earlier catalogs would have lost them in a restart.
 A receipt of an earlier release holds for as long as it did before.
 
-**Cost.** During an upgrade, a gateway of the earlier release rejects an upgraded one's receipts, unless the policy lists just those scorers in that order.
+**A first version** put that layout in place of the catalog's. A gateway of 0.4.0 then rejected an upgraded one's receipts, unless the policy listed just those scorers in that order. We took that for rare.
+An independent, model-run check of upgrades had 50 of 50 rejected, and a review found that even the demo's policy is such a one.
 
-**Tests.** `Receipt.OutlivesAnUnusedScorerAndANewOrderOfScorers`, `OneGateway.AnUnusedScorerOutdatesNoReceipt`.
+**Cost.** Under such a policy a receipt is 10 bytes longer. With an estimate, it grows by 3 more and one for each scorer.
+
+**Tests.** `Receipt.OutlivesAnUnusedScorerAndANewOrderOfScorers`, `Receipt.HoldsForAGateway*`, `OneGateway.AnUnusedScorerOutdatesNoReceipt`.

@@ -454,6 +454,26 @@ TEST_F(RemovedClass, AProductsUndoPassesOverIt) {
   EXPECT_EQ(ads().depths(1).stages(0).items(), SampleProduct().depths(1).stages(0).items());
 }
 
+TEST_F(RemovedClass, AProductsUndoPassesOverItsReturnAndKeepsTheSpeed) {
+  RemoveClass();
+  Change(Improve);
+  Change([](wire::Policy& file) {
+    *file.add_classes() = file.classes(0);
+    file.mutable_classes()->rbegin()->set_name("gen3");
+    StateSpeed(file);
+  });
+  ASSERT_EQ(Undo("ads"), absl::OkStatus());
+  EXPECT_EQ(ads().depths(1).stages(0).items(), SampleProduct().depths(1).stages(0).items());
+  EXPECT_TRUE(ads().scorers(0).speed().contains("gen3"));
+}
+
+TEST_F(RemovedClass, AProductThatWasRemovedBeforeItCanComeBack) {
+  Must("product: 'ads' remove_product {}");
+  RemoveClass();
+  ASSERT_EQ(Undo("ads"), absl::OkStatus());
+  EXPECT_EQ(ads().name(), "ads");
+}
+
 TEST_F(RemovedClass, AProductsUndoAbortsWhatWasStagedBeforeIt) {
   Stage();
   RemoveClass();

@@ -170,6 +170,30 @@ TEST(Receipt, OutlivesAnUnusedScorerAndANewOrderOfScorers) {
   EXPECT_NE(ReceiptLayout(Catalog(policy)).id(), ReceiptLayout(edited).id());
 }
 
+TEST(Receipt, HoldsForAGatewayThatKnowsOnlyTheCatalogsLayout) {
+  PaperMarket market(2);
+  wire::Policy policy = market.snapshot()->policy();
+  const int scorers = policy.scorers_size();
+  policy.add_scorers()->set_name("unused");
+  policy.mutable_scorers()->SwapElements(0, scorers);
+  const Catalog catalog(policy);
+  wire::Sample sample;
+  sample.set_layout(catalog.layout());
+  for (int scorer = 0; scorer <= scorers; ++scorer) sample.add_supplied_steps(static_cast<float>(scorer));
+  ReceiptLayout(catalog).FromCatalog(sample);
+  EXPECT_EQ(CheckSample(catalog, sample), absl::OkStatus());
+
+  const ReceiptLayout later(market.catalog());
+  wire::Sample damaged = sample;
+  damaged.set_used_scorers(0, UINT32_MAX);
+  later.ToCatalog(damaged);
+  EXPECT_FALSE(CheckSample(market.catalog(), damaged).ok());
+  later.ToCatalog(sample);
+  ASSERT_EQ(CheckSample(market.catalog(), sample), absl::OkStatus());
+  EXPECT_EQ(sample.supplied_steps(0), scorers);
+  EXPECT_EQ(sample.supplied_steps(1), 1);
+}
+
 TEST(Fence, KeepsRareEventsAmongZeros) {
   std::vector<float> clicks(10'000);
   std::fill_n(clicks.begin(), 10, 1.F);

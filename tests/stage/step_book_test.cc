@@ -156,6 +156,19 @@ TEST(StepBook, AChangeToAProductThatGetsOnlyBaselinesCanPass) {
   EXPECT_EQ(FindDoubt(Compare(sums, 0.05), DefaultTerms(180, false).limits()), "");
 }
 
+TEST(StepBook, NoChangePassesWhileNobodyIsAnswered) {
+  Random random(1);
+  ArmSums sums;
+  for (int request = 0; request < 20'000; ++request) {
+    const bool candidate = random.Uniform() < 0.05;
+    const uint32_t bucket = BucketOfUser(0, random);
+    sums.Of(candidate, ArmSums::kRefusals).Add(bucket, 1);
+    sums.Of(candidate, ArmSums::kWorth).Add(bucket, 0);
+  }
+  EXPECT_THAT(FindDoubt(Compare(sums, 0.05), DefaultTerms(180, false).limits()),
+              testing::HasSubstr("answers"));
+}
+
 TEST(StepBook, ErrorsThatBothSidesGetRollNothingBack) {
   const wire::Rollout terms = DefaultTerms(180, false);
   Random random(1);

@@ -85,7 +85,7 @@ absl::StatusOr<Step> LastStep(const HistoryReader& read, const wire::State& curr
   return step;
 }
 
-// The speeds that go with a class are no change of the product's own, and no rollback of it brings them back.
+// The speeds that come and go with a class are no change of the product's own.
 std::string DigestWithClassesOf(const Policy& fleet, Policy policy, const std::string& product) {
   if (std::optional<Policy::Product> table = TableOf(policy, product)) {
     DropSpeedsOfLostClasses(fleet, *table);
@@ -114,7 +114,8 @@ absl::StatusOr<Step> LastStepOf(const std::string& product, const HistoryReader&
     }
     const absl::StatusOr<Entry> before = FindEntryBefore(read, current, *after);
     if (!before.ok()) return before.status();
-    const bool differs = DigestWithClassesOf(after->policy(), before->policy(), product) != digest;
+    const bool differs = DigestWithClassesOf(after->policy(), before->policy(), product) !=
+                         DigestWithClassesOf(before->policy(), after->policy(), product);
     digest = TableDigest(before->policy(), product);
     if (Step step{*before, *after}; differs && Counts(step, current.policy())) return step;
     query.set_at_most(before->change().version());
@@ -168,6 +169,7 @@ Policy WithProductBack(Policy::Product table, const Policy& earlier, Policy poli
     for (const Policy::Scorer& scorer : table.scorers())
       copy(was->speed(), scorer.name(), *hardware.mutable_speed());
   }
+  DropSpeedsOfLostClasses(policy, table);
   SetTable(std::move(table), policy);
   return policy;
 }
@@ -196,8 +198,9 @@ absl::StatusOr<Request> ToTable(const std::string& product, const Entry& target,
                                             product, "; `tariff product remove` removes one"));
   }
   Request request;
-  if (TableOf(current, product)) {
+  if (const std::optional<Policy::Product> today = TableOf(current, product)) {
     if (!exact) ClearOverrides(*table);
+    TakeSpeedsOfNewClasses(target.policy(), *today, *table);
     TakeDroppedSpeeds(target.policy(), current, *table);
     *request.mutable_apply_product()->mutable_table() = *std::move(table);
     request.mutable_apply_product()->set_exact(exact);

@@ -118,8 +118,11 @@ void Estimators::FlushArms(Time now, wire::GatewayReport& report) {
 absl::Status Estimators::Report(const v1::Outcomes::Outcome& outcome) {
   absl::StatusOr<wire::Sample> sample = ReadReceipt(outcome.receipt());
   if (!sample.ok()) return sample.status();
-  if (const auto found = by_receipt_layout_.find(sample->layout()); found != by_receipt_layout_.end())
+  if (const auto found = by_receipt_layout_.find(ReceiptLayout::IdOf(*sample));
+      found != by_receipt_layout_.end())
     Of(found->second).observer().receipt_layout().ToCatalog(*sample);
+  // Clearing would keep its memory.
+  google::protobuf::RepeatedField<uint32_t>().Swap(sample->mutable_used_scorers());
   const PipelinePtr& pipeline = snapshot_->pipelines().WithLayout(sample->layout());
   if (!pipeline) return OutdatedSample();
   sample->set_quality(outcome.quality());

@@ -26,23 +26,28 @@ ReceiptLayout::ReceiptLayout(const Catalog& catalog)
 }
 
 void ReceiptLayout::FromCatalog(wire::Sample& sample) const {
-  if (sample.layout() != catalog_layout_) return;
-  sample.set_layout(id_);
-  if (sample.supplied_steps().empty()) return;
-  std::vector<float> steps;
-  steps.reserve(used_scorers_.size());
-  for (const int scorer : used_scorers_) steps.push_back(sample.supplied_steps(scorer));
-  sample.mutable_supplied_steps()->Assign(steps.begin(), steps.end());
+  if (sample.layout() != catalog_layout_ || id_ == catalog_layout_) return;
+  sample.set_depths_layout(id_);
+  if (!sample.supplied_steps().empty())
+    sample.mutable_used_scorers()->Assign(used_scorers_.begin(), used_scorers_.end());
 }
 
 void ReceiptLayout::ToCatalog(wire::Sample& sample) const {
-  const int supplied = sample.supplied_steps_size();
-  if (sample.layout() != id_ || (supplied != 0 && supplied != std::ssize(used_scorers_))) return;
+  if (IdOf(sample) != id_) return;
+  if (!sample.supplied_steps().empty()) {
+    const bool placed = sample.depths_layout() != 0;
+    if ((placed ? sample.used_scorers_size() : sample.supplied_steps_size()) != std::ssize(used_scorers_))
+      return;
+    std::vector<float> steps(scorer_count_);
+    for (int at = 0; at < std::ssize(used_scorers_); ++at) {
+      const int64_t place = placed ? int64_t{sample.used_scorers(at)} : at;
+      if (place >= sample.supplied_steps_size()) return;
+      steps[used_scorers_[at]] = sample.supplied_steps(static_cast<int>(place));
+    }
+    sample.mutable_supplied_steps()->Assign(steps.begin(), steps.end());
+  }
   sample.set_layout(catalog_layout_);
-  if (supplied == 0) return;
-  std::vector<float> steps(scorer_count_);
-  for (int at = 0; at < supplied; ++at) steps[used_scorers_[at]] = sample.supplied_steps(at);
-  sample.mutable_supplied_steps()->Assign(steps.begin(), steps.end());
+  sample.clear_depths_layout();
 }
 
 }  // namespace tariff

@@ -8,17 +8,21 @@
 
 namespace tariff {
 
-// Callers keep receipts across edits of the policy, so a receipt's layout depends on the depths alone. It is
-// that of a catalog which lists only the scorers that they use, in the order of their first use.
+// Callers keep receipts across edits of the policy, so a receipt also names a layout that depends on the
+// depths alone. It is that of a catalog which lists only the scorers that they use, in the order of their
+// first use.
 class ReceiptLayout {
  public:
   ReceiptLayout() = default;
   explicit ReceiptLayout(const Catalog& catalog);
 
   uint64_t id() const { return id_; }
-  // Each leaves a sample of any other layout as it is. So a receipt of an earlier release, which follows its
-  // catalog, holds for as long as that does.
+  static uint64_t IdOf(const wire::Sample& sample) {
+    return sample.depths_layout() != 0 ? sample.depths_layout() : sample.layout();
+  }
+  // It only adds fields, so that a gateway of 0.4.0 can take the receipt too.
   void FromCatalog(wire::Sample& sample) const;
+  // It leaves a sample of any other layout as it is. So a receipt of 0.4.0 holds for as long as its catalog.
   void ToCatalog(wire::Sample& sample) const;
 
  private:

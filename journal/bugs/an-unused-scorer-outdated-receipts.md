@@ -14,4 +14,4 @@ An independent, model-run check of upgrades had 50 of 50 rejected, and a review 
 
 **Cost.** Under such a policy a receipt is 10 bytes longer. With an estimate, it grows by 3 more and one for each scorer.
 
-**Tests.** `Receipt.OutlivesAnUnusedScorerAndANewOrderOfScorers`, `Receipt.HoldsForAGateway*`, `OneGateway.AnUnusedScorerOutdatesNoReceipt`.
+**Tests.** `Receipt.OutlivesAnUnusedScorerAndANewOrderOfScorers`, `Receipt.HoldsForAGateway*`, `test_a_gateway_of_the_last_release_takes*`, `OneGateway.AnUnusedScorerOutdatesNoReceipt`.

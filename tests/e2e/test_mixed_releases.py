@@ -179,7 +179,6 @@ def test_a_staged_depth_has_its_own_name_between_releases(fleet, first):
     assert {pair for pair in seen if pair[1] in (one, other)} == {(False, one), (True, other)}
 
 
-@known_bug("a receipt's layout now has the scorers in the order of their first use")
 def test_a_gateway_of_the_last_release_takes_a_new_ones_receipt(fleet):
     old, new = fleet.find("gateway")
     upgrade(fleet, [new])
@@ -191,4 +190,4 @@ def test_a_gateway_of_the_last_release_takes_a_new_ones_receipt(fleet):
         return ask(fleet, "rank", "--gateways", old.address, "--fields", report)["reported"].get("accepted")
 
     assert is_taken(old)
-    promise(is_taken(new), "it says that the depths have changed")
+    assert is_taken(new)

@@ -45,3 +45,4 @@ A batch that is fixed at 1 avoids all of these.
 | `[items, batch, ...]`, with a list too long for its server, whose head shows no effect | lists of one | `KnownBugOfLayouts.NorIsOne*` |
 | on a server, reads a context without regard to the items' batch, and has its items first or states `listwise = false` | a repeated context, or lists of one | `KnownBugOfLayouts.AServedModel*`, for the first |
 | `[items, batch, ...]` with a history of `[batch, length]`, rejects made-up items and has no `sample` | lists of one, if the history has one entry | none; the generated models show it |
+| `[items, batch, ...]`, whose items read the first of the batch, as with `[:1]` | its items lie along the batch. A listwise model of `[batch, items, ...]` can have the same graph, so no run tells them apart | `test_items_first_may_read*` |

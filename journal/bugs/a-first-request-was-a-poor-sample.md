@@ -11,4 +11,5 @@
 - **Fix.** The item runs alone only to explain a failure, and trials also use 13 items and the request's own number. A sample of three entries or more is not repeated.
   Names settle the lengths if the output has no open second dimension. They also stand if a repeated context fails, and one row of it runs.
 - **Cost.** A model that does not name its dimensions alike still has its first request wait for up to 255 sets of inputs. A `sample` moves that to the load.
+  With eight such inputs, one run on a busy machine had 33 of 200 requests refused. `KnownBugOfLayouts.AFirstRequest*` shows the trials.
 - **Tests.** `test_may_take_no_short_list`, `test_may_limit_the_length_of_its_history`, `test_gets_a_named_user_once*`, `Layouts.NoRequestWaits*`

@@ -327,6 +327,15 @@ def test_an_unnamed_history_that_a_model_reads_by_its_first_column_comes_whole(s
     promise(fleet.scores(IDS, {"seen": [1, 2]}, x=IDS) == {7: 34, 8: 35, 9: 36}, "it gets one entry")
 
 
+@known_bug("the same graph is a model of [batch, items] whose items gain the first one's score")
+def test_items_first_may_read_only_the_first_of_their_batch(switch):
+    nodes = [models.node("Gather", ["x", "zero"], ["first"], axis=1),
+             models.node("Add", ["x", "first"], ["y"])]
+    ports = [("x", T.FLOAT, ["n", "b"])], [("y", T.FLOAT, ["n", "b"])]
+    fleet = switch(models.model(nodes, *ports, zero=[0]), "listwise = true")
+    promise(fleet.scores(IDS, x=IDS) == {7: 14, 8: 16, 9: 18}, "its items lie along the batch")
+
+
 @known_bug("a trial gives the user a row for each item")
 def test_two_towers_may_leave_the_users_batch_open(shop):
     nodes = [models.node("Transpose", ["x"], ["columns"]), models.node("MatMul", ["user", "columns"], ["y"])]

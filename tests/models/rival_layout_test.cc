@@ -131,6 +131,23 @@ TEST_F(Layouts, NoRequestWaitsForTrialsOfWhatTheNamesSettle) {
   EXPECT_EQ(most_rows, 2);
 }
 
+TEST_F(KnownBugOfLayouts, AFirstRequestWaitsForFewTrials) {
+  for (int input = 0; input < 7; ++input) {
+    const std::string name = "user" + std::to_string(input);
+    model_->ports.inputs.push_back({name, Element::kFloat, {-1, 1}});
+    spec_.inputs[name] = {"user"};
+  }
+  model_->ports.outputs.front().shape = {-1};
+  int runs = 0;
+  model_->rejects = [&](const Shape& /*shape*/, std::span<float> values) {
+    if (std::ranges::min(values) < 1) return true;
+    ++runs;
+    return false;
+  };
+  EXPECT_THAT(Scores({1, 9}), testing::SizeIs(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(runs, 100), "runs");
+}
+
 TEST_F(KnownBugOfLayouts, AServedModelOfIndependentItemsGetsItsUserOnce) {
   model_->items_first = false;
   model_->ports.inputs.push_back({"user", Element::kFloat, {-1, 1}});

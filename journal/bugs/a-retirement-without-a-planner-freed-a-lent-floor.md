@@ -8,4 +8,5 @@
   That replaces both rules for passing a floor on. In one run of each case, the fleet then spent 0.82, and refused none of 2,719.
 - **Cost.** The whole stored floor counts, with its margin, and also for a silent matcher of the region that was no heir. Status shows it as stranded, but in no matcher's row.
 - **Rejected on paper.** Adding it to one heir's stored floor: a new planner frees that if this heir returns with a larger floor of its own. Refusing a retirement while nobody plans: the planner can still die before its next write.
+- **Changed later.** [To be heard was not enough](a-retirement-revoked-no-wills.md), and each retired matcher now has its own entry.
 - **Tests.** `LeaseRules.TheFloorOfARetiredMatcher*`, `LeaseRules.TheFloorOfAMatcherThatIsRetired*`.

@@ -275,10 +275,29 @@ TEST_F(LeaseRules, TheFloorOfAMatcherThatIsRetiredWhileNobodyPlansCountsUntilIts
   EXPECT_EQ(successor->Propose(now_).value_or(floors).entries_size(), 1);
 }
 
-TEST_F(LeaseRules, TheFloorOfARetiredMatcherIsFreeAtOnceIfItsHeirsAreHeard) {
+TEST_F(LeaseRules, TheFloorOfARetiredMatcherIsFreeOnceItsHeirsHaveRevokedItsWills) {
   ASSERT_EQ(PoolOfB(giver_, kLeaseTerm + kSilence), kCap / 2);
   giver_.OnVersion(now_, kCap, Retired("a", Listing({{"a", 0.5}, {"b", 0.5}})));
+  EXPECT_EQ(giver_.Withheld(now_), kCap / 2);
+  const std::vector<wire::Grant> grants = Grants(giver_);
+  ASSERT_EQ(grants.size(), 1);
+  ASSERT_EQ(grants[0].disinherited_size(), 1);
+  EXPECT_EQ(grants[0].disinherited(0).matcher(), "a");
+  Deliver(grants);
+  PoolOfB(giver_, kHoldingPeriod);
   EXPECT_EQ(giver_.Withheld(now_), 0);
+}
+
+// Together the two floors are no more than the first.
+TEST_F(LeaseRules, ASecondRetirementWaitsAgainForAnHeirThatWasHeard) {
+  wire::Floors floors = Retired("a", Listing({{"a", 1}, {"b", 0}, {"c", 0.5}, {"d", 0}}));
+  Giver successor(now_, {Version{2}, kLongAgo}, CapId(), kCap, floors);
+  PoolOfB(successor, 2s);
+  now_ += kLeaseTerm;
+  floors = Retired("d", Retired("c", floors));
+  successor.OnVersion(now_, kCap, floors);
+  EXPECT_EQ(successor.Withheld(now_), kCap / 2);
+  EXPECT_EQ(PoolOfB(successor, 2s), kCap);
 }
 
 using KnownBugOfNamesakes = LeaseRules;

@@ -163,6 +163,32 @@ TEST(Heirs, ACutThatOnlyAnHeirAndItsLodgersHaveMissedIsMadeUpFor) {
   EXPECT_LE(trial.MostLanes(15s, 18s), 1.05 * 3);
 }
 
+// The hosts are cut off with their matcher, which dies and is retired while its heir is heard. They then
+// reach that heir, with or without the planner, before their wills have ended.
+TEST(Heirs, NoWillOfARetiredMatcherIsLentOnceItsFloorIsFree) {
+  for (const bool heals : {false, true}) {
+    Reshaping trial(Script(22s, R"(
+        regions.east = { hosts = { gen2 = 6 }, rate = 300, rtt_ms = { west = 400 } }
+        regions.west = { hosts = { gen2 = 6 }, rate = 400 })"),
+                    WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(kCap); }));
+    trial.Until(7s);
+    const NodeId owner = trial.WorkingMatcher();
+    std::set<sim::MachineId> away(trial.cell(0).hosts.begin(), trial.cell(0).hosts.end());
+    away.insert({owner, trial.Find(Kind::kGateway)});
+    trial.Partition(away);
+    trial.Until(15s);
+    trial.Kill({owner});
+    trial.Retire(trial.run().fleet().layout().nodes[owner].OwnName());
+    trial.Until(16500ms);
+    away.insert({trial.Find(Kind::kMatcher, 0), trial.Find(Kind::kMatcher, 1)});
+    trial.Partition(heals ? std::set<sim::MachineId>() : away);
+    trial.run().Finish();
+    EXPECT_TRUE(trial.run().fleet().leased_peak().Fits()) << heals;
+    EXPECT_LE(trial.MostLanes(15s, 22s), 1.05 * kCap) << heals;
+    EXPECT_GT(trial.Lanes(20s, 22s), 0.8 * kCap) << "the floor is in use";
+  }
+}
+
 // The first baselines of the burst are paid for long after they have run.
 TEST(Heirs, HostsThatResumeTheirSessionsFirstPayForTheirPredecessorsWork) {
   for (const Duration after : {40ms, 70ms, 120ms}) {
@@ -201,7 +227,8 @@ TEST(KnownBugOfHeirs, AFloorStaysStrandedIfItsOwnerRestartsAndStopsAroundARestar
   KNOWN_TO_FAIL(EXPECT_GT(trial.Lanes(34s, 36s), 0.85 * kCap));
 }
 
-// The other standbys, which have just had a planner, come over to their side of the cut.
+// The other standbys, which have just had a planner, come over to their side of the cut. The lodgers end
+// their sessions to go there, and are never admitted.
 TEST(KnownBugOfHeirs, LodgersLoseTheirFloorIfTheCutMoves) {
   Reshaping trial(Script(20s, "cell_hosts = 6\nregions.east = { hosts = { gen2 = 12 }, rate = 200 }"),
                   WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(kCap); }));

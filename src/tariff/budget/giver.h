@@ -168,7 +168,7 @@ class Giver {
     bool inherited = false;
     // If it stands for a cell of release 0.3.0: the matchers whose names show that the old ones have ended.
     std::vector<std::string> successors;
-    // It stands for retired matchers' floors instead. Its `heirs` are those successors that it still waits
+    // It stands for a retired matcher's floor instead. Its `heirs` are those successors that it still waits
     // for.
     bool legacy = false;
     // Its name as an heir. The heirs that its wills may name, each with the last grant that did.
@@ -196,6 +196,9 @@ class Giver {
     uint64_t last_serial = 0;
 
     bool Live(Time now) const { return now < acknowledged_at + kSilence; }
+    bool Took(const Revocation& passed) const {
+      return acknowledged_at != kLongAgo && acknowledged >= passed.serial;
+    }
     // The share that it leaves to heirs that do not answer.
     double WithSilentHeirs(Time now) const {
       return revoking_since <= now - kSilence ? Within(last.bequeathed(), Count(now)) : 0;
@@ -244,7 +247,7 @@ class Giver {
   double Covered(Time now, const Account& account) const;
   void OnEstate(Time now, Account& account);
   void PassRevocations(Time now);
-  // Matchers that have been retired have ended, but an heir may still lend their floors until it is heard.
+  // A retired matcher has ended, but an heir may still lend its floor until it has revoked the wills.
   void CountLegacy(Time now, const wire::Floors::Entry& entry, Account& account);
   void FreeLegacies(Time now);
   // The most that heirs can lend to those of its hosts that its last holding does not list.

@@ -4,6 +4,7 @@
 
 #include "tariff/budget/estate.h"
 #include "tariff/budget/giver.h"
+#include "tariff/budget/stand_in.h"
 
 namespace tariff::budget {
 namespace {
@@ -56,11 +57,10 @@ void Giver::PassRevocations(Time now) {
     Revocation& revocation = *account.revocation;
     revocation.done = true;
     for (auto& [matcher, heir] : accounts_) {
-      if (!account.heirs.contains(heir.id) || !heir.entry ||
-          (heir.acknowledged_at != kLongAgo && heir.acknowledged >= revocation.serial))
-        continue;
+      if (!account.heirs.contains(heir.id) || !heir.entry || heir.Took(revocation)) continue;
       revocation.done = false;
-      heir.disinherited.emplace_back(owner, revocation.until);
+      heir.disinherited.emplace_back(owner.substr(0, owner.size() - (account.legacy ? kRetired.size() : 0)),
+                                     revocation.until);
       if (heir.Live(now) && heir.last_serial < revocation.serial) heir.answered = false;
     }
     if (!revocation.done) continue;
@@ -76,6 +76,7 @@ void Giver::CountLegacy(Time now, const wire::Floors::Entry& entry, Account& acc
   account.complete = false;
   account.floor.Add(now, entry.floor(), now + NoShorter(kFloorTerm));
   for (const std::string& heir : entry.heirs()) account.heirs[HeirId(heir)] = 0;
+  account.revocation = {.until = now, .serial = serial_ + 1};
 }
 
 void Giver::FreeLegacies(Time now) {
@@ -83,7 +84,8 @@ void Giver::FreeLegacies(Time now) {
     if (!account.legacy) continue;
     for (const std::string& successor : account.successors) {
       const auto heir = accounts_.find(successor);
-      if (heir == accounts_.end() || heir->second.Live(now)) account.heirs.erase(HeirId(successor));
+      if (heir == accounts_.end() || heir->second.Took(*account.revocation))
+        account.heirs.erase(HeirId(successor));
     }
     const auto is_awaited = [&](const std::string& heir) { return account.heirs.contains(HeirId(heir)); };
     if (std::ranges::any_of(account.successors, is_awaited)) continue;

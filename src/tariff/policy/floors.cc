@@ -17,27 +17,27 @@ using Entry = wire::Floors::Entry;
 bool IsLegacy(const Entry& entry) { return entry.matcher().ends_with(budget::kRetired); }
 
 // A retired floor stays stored while its region has matchers that may be lending it, so that whichever
-// planner comes next counts it until it has heard them.
+// planner comes next counts it until they have revoked its wills.
 void Retire(const std::string& name, wire::Floors& floors) {
   std::map<std::string, Entry> kept;
-  std::map<std::string, double> legacies;
+  std::map<std::string, Entry> legacies;
   for (const Entry& entry : floors.entries()) {
     if (!IsLegacy(entry) && !Retires(name, entry.matcher(), entry.region())) {
       kept[entry.matcher()] = entry;
     } else if (IsLegacy(entry) || (entry.heirs().empty() && entry.matcher() != StandInName(entry.region()))) {
-      legacies[entry.region()] += entry.floor();
+      Entry& legacy = legacies[entry.matcher() + std::string(IsLegacy(entry) ? "" : budget::kRetired)];
+      legacy.set_region(entry.region());
+      legacy.set_floor(std::min(legacy.floor() + entry.floor(), 1.0));
     }
   }
-  for (const auto& [region, floor] : legacies) {
-    Entry legacy;
-    legacy.set_matcher(region + std::string(budget::kRetired));
-    legacy.set_region(region);
-    legacy.set_floor(std::min(floor, 1.0));
+  for (auto& [legacy_name, legacy] : legacies) {
+    const std::string& region = legacy.region();
+    legacy.set_matcher(legacy_name);
     for (const auto& [matcher, entry] : kept) {
       if (entry.region() == region && entry.heirs().empty() && matcher != StandInName(region))
         legacy.add_heirs(matcher);
     }
-    if (floor > 0 && !legacy.heirs().empty()) kept[legacy.matcher()] = legacy;
+    if (legacy.floor() > 0 && !legacy.heirs().empty()) kept[legacy.matcher()] = legacy;
   }
   floors.clear_entries();
   for (auto& [matcher, entry] : kept) *floors.add_entries() = std::move(entry);

@@ -186,7 +186,7 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
     const auto& [matcher, account] = named;
     return !listed.contains(matcher) && (account.entry || now > account.echo.heard_at + kLeaseTerm);
   });
-  FreeLegacies(now);
+  FreeLegacies();
   Stretch(now);
 }
 
@@ -433,7 +433,7 @@ std::vector<wire::Grant> Giver::Grants(Time now) {
   std::vector<wire::Grant> grants;
   // Rule 5.
   if (now >= read_at_ + kTenure || now < office_.since + NoShorter(kTenure)) return grants;
-  FreeLegacies(now);
+  FreeLegacies();
   Counts counts = Count(now);
   const bool recovering = !counts.Plausible() && Recovering(now);
   double free = 1 - counts.live - counts.silent;

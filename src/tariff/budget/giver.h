@@ -249,7 +249,7 @@ class Giver {
   void PassRevocations(Time now);
   // A retired matcher has ended, but an heir may still lend its floor until it has revoked the wills.
   void CountLegacy(Time now, const wire::Floors::Entry& entry, Account& account);
-  void FreeLegacies(Time now);
+  void FreeLegacies();
   // The most that heirs can lend to those of its hosts that its last holding does not list.
   double Bequeathed(Time now, const Account& account) const;
   // Fills in what a grant says about heirs.

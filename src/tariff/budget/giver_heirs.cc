@@ -79,7 +79,7 @@ void Giver::CountLegacy(Time now, const wire::Floors::Entry& entry, Account& acc
   account.revocation = {.until = now, .serial = serial_ + 1};
 }
 
-void Giver::FreeLegacies(Time now) {
+void Giver::FreeLegacies() {
   for (auto& [name, account] : accounts_) {
     if (!account.legacy) continue;
     for (const std::string& successor : account.successors) {

@@ -467,6 +467,14 @@ TEST_F(RemovedClass, AProductsUndoPassesOverItsReturnAndKeepsTheSpeed) {
   EXPECT_TRUE(ads().scorers(0).speed().contains("gen3"));
 }
 
+TEST_F(RemovedClass, ARollbackToAVersionWithoutItDropsALaterSpeed) {
+  RemoveClass();
+  const Version without{state.version()};
+  ASSERT_EQ(Undo(), absl::OkStatus());
+  Must(MakeRollback(Reader(), state, "ads", without, /*exact=*/true));
+  EXPECT_FALSE(ads().scorers(0).speed().contains("gen3"));
+}
+
 TEST_F(RemovedClass, AProductThatWasRemovedBeforeItCanComeBack) {
   Must("product: 'ads' remove_product {}");
   RemoveClass();

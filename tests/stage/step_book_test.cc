@@ -169,6 +169,16 @@ TEST(StepBook, NoChangePassesWhileNobodyIsAnswered) {
               testing::HasSubstr("answers"));
 }
 
+TEST(StepBook, AChangeThatEndsAnOutageCanPass) {
+  Random random(1);
+  ArmSums sums;
+  for (int request = 0; request < 20'000; ++request) {
+    const bool candidate = random.Uniform() < 0.05;
+    sums.Of(candidate, ArmSums::kRefusals).Add(BucketOfUser(0, random), candidate ? 0 : 1);
+  }
+  EXPECT_EQ(FindDoubt(Compare(sums, 0.05), DefaultTerms(180, false).limits()), "");
+}
+
 TEST(StepBook, ErrorsThatBothSidesGetRollNothingBack) {
   const wire::Rollout terms = DefaultTerms(180, false);
   Random random(1);

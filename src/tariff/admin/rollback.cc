@@ -149,6 +149,15 @@ Policy Without(const Step& step, const Policy& current) {
   return policy;
 }
 
+// An undo passes over the change that brought them.
+void KeepSpeedsOfNewClasses(const std::string& product, const Policy& today, Policy& earlier) {
+  const std::optional<Policy::Product> now = TableOf(today, product);
+  std::optional<Policy::Product> table = TableOf(earlier, product);
+  if (!now || !table) return;
+  TakeSpeedsOfNewClasses(earlier, *now, *table);
+  SetTable(*std::move(table), earlier);
+}
+
 Request ToPolicy(Policy policy, bool exact) {
   Request request;
   *request.mutable_apply()->mutable_policy() = std::move(policy);
@@ -198,9 +207,8 @@ absl::StatusOr<Request> ToTable(const std::string& product, const Entry& target,
                                             product, "; `tariff product remove` removes one"));
   }
   Request request;
-  if (const std::optional<Policy::Product> today = TableOf(current, product)) {
+  if (TableOf(current, product)) {
     if (!exact) ClearOverrides(*table);
-    TakeSpeedsOfNewClasses(target.policy(), *today, *table);
     TakeDroppedSpeeds(target.policy(), current, *table);
     *request.mutable_apply_product()->mutable_table() = *std::move(table);
     request.mutable_apply_product()->set_exact(exact);
@@ -246,6 +254,7 @@ absl::StatusOr<Request> MakeUndo(const HistoryReader& read, const wire::State& c
   }
   Policy today = AsStated(current.policy());
   Policy& policy = *target.mutable_policy() = Without(*step, today);
+  if (!product.empty()) KeepSpeedsOfNewClasses(product, today, policy);
   AdvancePowerCaps(time, today);
   AdvancePowerCaps(time, policy);
   if (product.empty() ? Diff(today, policy).empty()

@@ -158,8 +158,7 @@ std::string FindHarm(const wire::Findings& findings, const wire::Rollout::Limits
 std::string FindDoubt(const wire::Findings& findings, const wire::Rollout::Limits& limits) {
   if (!findings.refusals().has_margin()) return "requests from more users, about 40 on each side";
   // Sides that are refused alike differ in nothing.
-  if (std::max(findings.refusals().candidate(), findings.refusals().rest()) >= 1)
-    return "answers on both sides";
+  if (findings.refusals().candidate() >= 1) return "answers to its users";
   for (const Check& check : Checks(findings, limits)) {
     // Lane time is noisy, and users do not feel it, so net worth need only seem within its limit.
     const bool cleared = check.figure.has_margin() && check.harm <= check.limit &&

@@ -21,3 +21,17 @@ Release 0.4.0 and commit 7555b892 took turns, three times each, on an otherwise 
 The medians of processor time rose by 2% and 4%, and the ranges overlap. `steady`'s p99 rose by 3 ms, which we did not trace. `bidder`'s fell, as the added slack would have it.
 
 We had expected that slack to cost `bidder` some share, since a [simulated product of 40 ms](late-callers.md#more-slack-at-short-deadlines) lost 0.016. It did not.
+
+## The simulated scenarios
+
+`make results` had last run at 0.2.0. At f3530e7e, with the same three seeds, none of its 23 scenarios breaks a promise, and these moved by 0.005 or more. They span two releases as well as these fixes.
+
+| share of optimum | 0.2.0 | f3530e7e |
+| --- | --- | --- |
+| `dark_restarts` | 0.909–0.916 | 0.938–0.946 |
+| `accelerators` | 0.921–0.931 | 0.943–0.946 |
+| `churn` | 0.993–0.994 | 0.985–0.987 |
+| `further/short_deadline` | 0.944–0.949 | 0.926–0.930 |
+
+In `churn`, a region's lowest spend also fell from 0.96 of its budget to 0.34. Release 0.4.0 has that too, with the same share of 0.985 on seed 201, so these fixes are not the cause.
+On that seed, `short_deadline` gets 0.937 with 0.4.0 and 0.930 now. Its deadline is 60 ms, so it pays for the added slack.

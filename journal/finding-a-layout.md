@@ -46,3 +46,8 @@ A batch that is fixed at 1 avoids all of these.
 | on a server, reads a context without regard to the items' batch, and has its items first or states `listwise = false` | a repeated context, or lists of one | `KnownBugOfLayouts.AServedModel*`, for the first |
 | `[items, batch, ...]` with a history of `[batch, length]`, rejects made-up items and has no `sample` | lists of one, if the history has one entry | none; the generated models show it |
 | `[items, batch, ...]`, whose items read the first of the batch, as with `[:1]` | its items lie along the batch. A listwise model of `[batch, items, ...]` can have the same graph, so no run tells them apart | `test_items_first_may_read*` |
+
+Three of an independent check's PyTorch exports became worse with these rules. They were not narrowed down and their files were not kept, so they have no test.
+m2397 was right and is refused. m2143, on a simulated server, gave errors and now gives one wrong answer of nine. m328 was refused and is wrong.
+
+A later check generated models with a user, a history, or both. Of 1,500, 139 still give some wrong answer. In its own run of 600, most of those summed over the batch or took its first row.

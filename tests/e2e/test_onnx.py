@@ -283,6 +283,14 @@ def test_a_history_shares_its_batch_with_a_user(switch, items):
     assert fleet.scores(IDS, {"user": [10], "seen": [1, 2]}, x=IDS) == {7: 19, 8: 20, 9: 21}
 
 
+@pytest.mark.parametrize("items, history", [(["b", "n"], ["b", "h"]), (["n"], ["h"])], ids=str)
+def test_a_sample_may_hold_a_whole_history(switch, items, history):
+    nodes = [models.node("ReduceSum", ["seen", "last"], ["sum"]), models.node("Add", ["x", "sum"], ["y"])]
+    ports = [("x", T.FLOAT, items), ("seen", T.FLOAT, history)], [("y", T.FLOAT, items)]
+    fleet = switch(models.model(nodes, *ports, last=[-1]), "listwise = true\nsample.seen = [1, 5, 0]")
+    assert fleet.scores(IDS, {"seen": [4, 6]}, x=IDS) == {7: 17, 8: 18, 9: 19}
+
+
 def test_a_listwise_model_may_fix_a_batch_that_comes_second(switch):
     model = models.above_the_mean(["n", 1, 2], [1], ["n", 1, 1], [-1, 1, 1])
     assert switch(model, "listwise = true").scores(IDS, {"user": [2.0]}, x=X) == LINEAR
@@ -379,6 +387,15 @@ class TestAModelThatTakesNoMadeUpItems:
                  models.node("Add", ["x", "row"], ["own"])]
         serve(shop, that_rejects_zeros(nodes, {"x": ["n", "width"], "user": ["b", 1]}, "n"))
         assert shop.scores(IDS, {"user": [10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
+
+    @pytest.mark.parametrize("seen", [[1, 2], [1, 2, 1], [1, 2, 1, 1, 1]], ids=len)
+    def test_gets_a_user_once_beside_its_history(self, shop, seen):
+        nodes = [models.node("ReduceMax", ["seen"], ["most"], axes=[1]),
+                 models.node("Concat", ["user", "most"], ["tower"], axis=1),
+                 models.node("ReduceSum", ["tower"], ["sum"]), models.node("Add", ["x", "sum"], ["own"])]
+        inputs = {"x": ["n", "width"], "user": ["b", 1], "seen": ["b", "h"]}
+        serve(shop, that_rejects_zeros(nodes, inputs, "n"))
+        assert shop.scores(IDS, {"user": [10], "seen": seen}, x=IDS) == {7: 19, 8: 20, 9: 21}
 
     def test_may_limit_the_length_of_its_history(self, shop):
         nodes = [models.node("Constant", [], ["positions"], value_ints=[0] * 8),

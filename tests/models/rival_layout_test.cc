@@ -148,6 +148,18 @@ TEST_F(KnownBugOfLayouts, AFirstRequestWaitsForFewTrials) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(runs, 100), "runs");
 }
 
+TEST_F(KnownBugOfLayouts, AServedListMayHaveASampleOfAWholeHistory) {
+  model_->items_first = false;
+  model_->ports.inputs.push_back({"user", Element::kFloat, {-1, -1}});
+  model_->rejects = [](const Shape& shape, auto /*values*/) { return shape.front() > 1; };
+  spec_.listwise = true;
+  spec_.samples["user"].numbers = {1, 5, 0};
+  EXPECT_THAT(Scores({1, 2, 3}), ElementsAre(11, 12, 13));
+  spec_.server = "127.0.0.1:1";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(WarmUp(spec_, model_).status(), absl::OkStatus()),
+                          "must hold one item's");
+}
+
 TEST_F(KnownBugOfLayouts, AServedModelOfIndependentItemsGetsItsUserOnce) {
   model_->items_first = false;
   model_->ports.inputs.push_back({"user", Element::kFloat, {-1, 1}});

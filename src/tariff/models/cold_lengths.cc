@@ -23,7 +23,8 @@ Sample SampleOf(const Input& input, std::span<const Column> columns, size_t widt
 
 // Null if the feed need not give this input once.
 const Input* OwnListFor(const Mapping& found, const Feed& feed, size_t index) {
-  const Input* once = found.AsOwnList(index);
+  const Input& input = found.inputs()[index];
+  const Input* once = input.per_item ? found.AsOwnList(index) : &input;
   return once != nullptr && feed.RepeatsContext(index) && once->Takes(feed.widths[index]) ? once : nullptr;
 }
 

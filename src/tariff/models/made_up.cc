@@ -30,6 +30,30 @@ void MakeUp(const ScorerSpec& spec, const Input& input, int64_t width, Random& r
   }
 }
 
+// A list of one could be broadcast to the items' length, and one of two pass for classes.
+constexpr int64_t kLeastEntries = 3;
+
+// A history that is tried as [length, batch] may be [batch, length], and share that batch with a user of
+// [batch, 4]. The two then run only with as many rows as each other.
+int64_t LeastEntriesOf(const Mapping& mapping, size_t index) {
+  const auto second = [&](size_t input) {
+    const Shape& shape = mapping.inputs()[input].port.shape;
+    return shape.size() > 1 ? shape[1] : 0;
+  };
+  int64_t least = kLeastEntries;
+  if (mapping.axis() != 0 || second(index) <= 0) return least;
+  for (size_t other = 0; other < mapping.inputs().size(); ++other) {
+    const Input* history = mapping.AsOwnList(other);
+    if (history == nullptr || second(other) >= 0 || history->port.shape.front() >= 0) continue;
+    const auto sample = mapping.spec().samples.find(history->port.name);
+    if (sample == mapping.spec().samples.end()) continue;
+    const int64_t entries =
+        std::max(std::ssize(sample->second.numbers), std::ssize(sample->second.strings)) / history->width;
+    least = std::max(least, entries < kLeastEntries ? 2 * entries : entries);
+  }
+  return least;
+}
+
 }  // namespace
 
 std::vector<std::vector<size_t>> SetsToTry(const std::vector<size_t>& inputs, size_t most_combined) {
@@ -53,10 +77,10 @@ MadeUp::MadeUp(const Mapping& mapping, int items, std::span<const int> widths)
     Random random(index);
     const int rows = input.per_item ? items : 1;
     const int64_t width = widths.empty() || !input.Takes(widths[index]) ? input.width : widths[index];
-    // A list of one could be broadcast to the items' length, and one of two pass for classes. A longer sample
-    // stays as it is, since the model may limit its length.
-    for (int row = 0; row < (list != nullptr ? 3 : rows); ++row) {
-      if (list != nullptr && CountOf(values_[index]) >= 3 * input.width) break;
+    // A longer sample stays as it is, since the model may limit its length.
+    const int64_t least = list != nullptr ? LeastEntriesOf(mapping, index) : rows;
+    for (int64_t row = 0; row < least; ++row) {
+      if (list != nullptr && CountOf(values_[index]) >= least * input.width) break;
       MakeUp(mapping.spec(), input, width, random, values_[index]);
     }
     feed_.inputs.push_back(&input);

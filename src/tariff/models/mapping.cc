@@ -156,6 +156,19 @@ bool Mapping::LacksBatch(const Port& port) const {
          });
 }
 
+// Whether a sample that is too long for one item may be a whole list. Otherwise it rules this axis out,
+// which is safer where trials could not tell the two axes apart.
+bool Mapping::MaySampleAList(const Port& port) const {
+  const std::vector<Port>& inputs = model_->signature().inputs;
+  if (std::ranges::none_of(inputs, [](const Port& input) { return DimensionOf(input, 0) < 0; })) return true;
+  const bool batch_second = std::ranges::any_of(inputs, [&](const Port& other) {
+    return !NameOf(port, 1).empty() && std::ranges::count(other.dimension_names, NameOf(port, 1)) > 0 &&
+           NameOf(other, 0) != NameOf(port, 0);
+  });
+  const bool beside_lists = !HasItems(port) || (DimensionOf(output_, 1) < 0 && !batch_second);
+  return spec_.server.empty() && (axis_ == 0 || (spec_.listwise.has_value() && beside_lists));
+}
+
 absl::Status Mapping::AddInput(Port port, const Layout& layout) {
   if (port.type == Element::kOther)
     return Invalid("the input '", port.name, "' is no tensor of plain numbers or strings");
@@ -174,10 +187,18 @@ absl::Status Mapping::AddInput(Port port, const Layout& layout) {
   if (!read) read = ReadAs(input, axis_, HasItems(port));
   if (!read)
     return Invalid("the input ", Describe(port), " may leave only one dimension open beside the items'");
+  const auto takes_sample = [&](const Input& way) {
+    const auto sample = spec_.samples.find(port.name);
+    if (sample == spec_.samples.end()) return true;
+    const Sample& values = sample->second;
+    return way.Takes(IsNumber(port.type) ? std::ssize(values.numbers) : std::ssize(values.strings));
+  };
+  const bool sampled_list = !takes_sample(*read) && layout.axis && MaySampleAList(port);
   // Several features fill each row side by side, and whole lists would lie end to end.
   std::optional<Input> once;
   if (input.features.size() == 1 && !LacksBatch(port) && model_->signature().inputs.size() > 1) {
-    if (layout.own_lengths.contains(port.name)) once = ReadAsOwnList(input, axis_, layout.batch_second);
+    if (sampled_list || layout.own_lengths.contains(port.name))
+      once = ReadAsOwnList(input, axis_, layout.batch_second);
     if (fixed_items_ > 0) once = ReadAs(input, axis_, false);
   }
   as_context_.push_back(once ? std::make_unique<Input>(*once) : nullptr);
@@ -186,12 +207,9 @@ absl::Status Mapping::AddInput(Port port, const Layout& layout) {
     return Invalid("the input ", Describe(port), " takes ", input.width, " values, which is too few for ",
                    absl::StrJoin(input.features, ", "));
   }
-  if (const auto sample = spec_.samples.find(port.name); sample != spec_.samples.end()) {
-    const Sample& values = sample->second;
-    if (!input.Takes(IsNumber(port.type) ? std::ssize(values.numbers) : std::ssize(values.strings))) {
-      return Invalid("the sample of the input ", Describe(port), " must hold one item's ",
-                     IsNumber(port.type) ? "numbers" : "texts");
-    }
+  if (!takes_sample(sampled_list && once ? *once : input)) {
+    return Invalid("the sample of the input ", Describe(port), " must hold one item's ",
+                   IsNumber(port.type) ? "numbers" : "texts");
   }
   inputs_.push_back(std::move(input));
   return absl::OkStatus();

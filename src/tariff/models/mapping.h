@@ -16,6 +16,11 @@ namespace tariff::models {
 class ColdLengths;
 class RivalLayout;
 
+// Empty if the dimension has no name.
+inline std::string NameOf(const Port& port, size_t axis) {
+  return axis < port.dimension_names.size() ? port.dimension_names[axis] : "";
+}
+
 // One way to fill an input of a model.
 struct Input {
   Port port;
@@ -122,6 +127,7 @@ class Mapping {
   void FindItemAxis(bool fixed_list);
   bool HasItems(const Port& port) const;
   bool LacksBatch(const Port& port) const;
+  bool MaySampleAList(const Port& port) const;
   absl::Status AddInput(Port port, const Layout& layout);
   absl::Status ScoreAsFed(std::span<const Rows> rows, Time due) const;
   Tensor Fill(size_t index, std::span<const Rows> rows, int items) const;

@@ -160,10 +160,6 @@ Mapping::Layout WithFreeLengths(size_t axis, const ScorerSpec& spec, const std::
   return layout;
 }
 
-std::string NameOf(const Port& port, size_t axis) {
-  return axis < port.dimension_names.size() ? port.dimension_names[axis] : "";
-}
-
 // Whether an input of its own length shares the name of its second dimension, and not that of its first, with
 // one of the items' inputs.
 bool NamesABatchSecond(const Mapping::Layout& layout, const Model& model) {

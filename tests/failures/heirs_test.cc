@@ -189,6 +189,27 @@ TEST(Heirs, NoWillOfARetiredMatcherIsLentOnceItsFloorIsFree) {
   }
 }
 
+// Its hosts hand the new process the escrow of the old one, and neither can hear of the retirement.
+TEST(KnownBugOfHeirs, ARetiredMatcherThatRestartsBehindTheCutSpendsItsFreedFloor) {
+  Reshaping trial(Script(22s, R"(
+      regions.east = { hosts = { gen2 = 6 }, rate = 300, rtt_ms = { west = 400 } }
+      regions.west = { hosts = { gen2 = 6 }, rate = 400 })"),
+                  WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(kCap); }));
+  trial.Until(7s);
+  const NodeId owner = trial.WorkingMatcher();
+  std::set<sim::MachineId> away(trial.cell(0).hosts.begin(), trial.cell(0).hosts.end());
+  away.insert({owner, trial.Find(Kind::kGateway)});
+  trial.Partition(away);
+  trial.Until(15s);
+  trial.Kill({owner});
+  trial.Retire(trial.run().fleet().layout().nodes[owner].OwnName());
+  trial.Until(16s);
+  trial.Start({owner});
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(8s, 15s), 1.05 * kCap);
+  KNOWN_TO_FAIL(EXPECT_LE(trial.MostLanes(18s, 22s), 1.05 * kCap));
+}
+
 // The first baselines of the burst are paid for long after they have run.
 TEST(Heirs, HostsThatResumeTheirSessionsFirstPayForTheirPredecessorsWork) {
   for (const Duration after : {40ms, 70ms, 120ms}) {

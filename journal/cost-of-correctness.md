@@ -35,3 +35,14 @@ We had expected that slack to cost `bidder` some share, since a [simulated produ
 
 In `churn`, a region's lowest spend also fell from 0.96 of its budget to 0.34. Release 0.4.0 has that too, with the same share of 0.985 on seed 201, so these fixes are not the cause.
 On that seed, `short_deadline` gets 0.937 with 0.4.0 and 0.930 now. Its deadline is 60 ms, so it pays for the added slack.
+
+## After the last fixes
+
+The same method, at 1e718daf. [The results](../docs/results.md#the-main-job) have that commit's shares, refusals and late answers.
+
+| | 0.4.0: share | refused | late | µs a request | 1e718daf: µs a request |
+| --- | --- | --- | --- | --- | --- |
+| `bidder` | 0.974, 0.975, 0.974 | 3, 0, 4 | none | 229, 253, 238 | 258, 245, 240 |
+| `fast_cards_20ms` | 0.906, 0.907, 0.901 | 523, 69, 32 | none | 80, 76, 80 | 84, 75, 78 |
+
+Each median of the later commit's processor time is within the earlier one's range. Only the later one had a run with late answers.

@@ -100,7 +100,16 @@ within 0.05. The difference has a mean of 0.00 and a deviation of 0.046 over 32 
 
 ## Real runs with that slack
 
-[The results](../docs/results.md#the-main-job) have three runs each of `bidder` and `fast_cards_20ms`. Of 4.5 million answers, 55 were late by no more than their caller's longest stall.
+[The results](../docs/results.md#the-main-job) have three runs each of `bidder` and `fast_cards_20ms` on an idle machine. These ran on 12 cores, beside other fleets.
+
+| commit | scenario | share of optimum | refused | late | late by the caller's own stall | stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| 49ea04f4 | `bidder` | 0.972, 0.974, 0.975 | 408, 0, 3 | 1, 0, 0 | 40, 1, 0 | 3.8%, 2.2%, 1.1% |
+| | `fast_cards_20ms` | 0.891, 0.893, 0.902 | 200, 72, 0 | 0, 0, 0 | 1, 11, 2 | 1.1%, 2.9%, 0.2% |
+| 7555b892 | `bidder` | 0.972, 0.971, 0.969 | 0, 686, 929 | 0, 3, 0 | 0, 119, 79 | 5.5%, 2.4%, 5.4% |
+| | `fast_cards_20ms` | 0.899, 0.878, 0.860 | 141, 67, 78 | 0, 0, 0 | 4, 0, 0 | 0.5%, 2.1%, 1.4% |
+
+We did not trace the three late answers at 7555b892. Of the 4.5 million at 49ea04f4, 55 were late by no more than their caller's longest stall.
 One more was 3.8 ms late beside a stall of 3.3. Its site's callers handed over nothing in the 5.4 ms before it, and then several answers at once. That fits two stalls in a row, but we have no trace of it.
 
 An independent load generator and checker then ran three times, with three products at 50 ms, through the library, the proxy and stock gRPC. Operators made changes, and there were no faults.

@@ -4,6 +4,7 @@ import fcntl
 import json
 import lzma
 import os
+import shutil
 import tarfile
 import tempfile
 import time
@@ -36,7 +37,7 @@ class Release:
             return tomllib.load(file)
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def release(request):
     return Release(request.param)
 
@@ -76,7 +77,8 @@ def assert_whole(fleet, release):
         assert_holds(history[change["version"]], change)
         assert_policy(fleet, release, change["version"], change["version"])
     if (release.folder / "models.json").exists():
-        assert_holds(json.loads(fleet.tariff("model", "show", 1, "--json")), release.json("model.json"))
+        model = release.json("model.json")
+        assert_holds(json.loads(fleet.tariff("model", "show", model["number"], "--json")), model)
         kept = json.loads(fleet.tariff("model", "list", "--json"))["models"]
         stored = [{"product": ""} | model for model in release.json("models.json")["models"]]
         assert_holds(kept[-len(stored):], stored)
@@ -110,16 +112,41 @@ def assert_serves(fleet, release):
     wait_for(lambda: answers(fleet), "an answer")
 
 
-def test_a_members_folder_opens_with_its_history(fleet, release):
+def start_member(fleet, release):
     with tarfile.open(release.folder / "member.tar.xz") as archive:
         archive.extractall(fleet.folder / "store")
     fleet.start_store()
+
+
+def test_a_members_folder_opens_with_its_history(fleet, release):
+    start_member(fleet, release)
     fleet.start_coordinator()
     assert_whole(fleet, release)
     assert len(fleet.history()) == len(release.history)
     fleet.tariff("policy", "rollback", release.history[2]["version"], "--exact")
     assert_policy(fleet, release, release.history[2]["version"])
     assert_serves(fleet, release)
+
+
+def test_the_census_still_counts_the_nodes_that_it_did(fleet):
+    release = Release("0.5.0")
+    start_member(fleet, release)
+    fleet.start_coordinator()
+    shown = json.loads(fleet.run("status", "--hosts", "--json").stdout)
+    assert_holds(shown["matchers"], release.json("status.json")["matchers"])
+
+
+@pytest.mark.parametrize("store", ["behind", "empty"])
+def test_a_coordinators_folder_refills_the_store(fleet, store):
+    release = Release("0.5.0")
+    start_member(fleet, release) if store == "behind" else fleet.start_store("--new")
+    with open(fleet.certs / "ca.crt", "a") as authorities:
+        authorities.write((release.folder / "authority.crt").read_text())
+    folder = shutil.copytree(release.folder / "coordinator", fleet.folder / "c0")
+    place = ["--name", "c0", "--region", "local", "--listen", fleet.coordinator]
+    fleet.start("coordinator", "coordinator", *place, "--store", fleet.store, "--data", folder)
+    wait_for(lambda: "kept" in fleet.run("policy", "show").stdout, "the change that only the folder has")
+    assert_policy(fleet, release, "kept")
 
 
 def restore(fleet, release):
@@ -159,10 +186,11 @@ def test_a_policy_file_means_what_it_meant(fleet, release):
     assert_policy(fleet, release, 1)
 
 
-def test_a_decision_log_stands_for_the_traffic_that_it_did(fleet):
-    folder = Release("0.4.0").folder
+@pytest.mark.parametrize("name, rate", [("0.4.0", 1116), ("0.5.0", 1208)])
+def test_a_decision_log_stands_for_the_traffic_that_it_did(fleet, name, rate):
+    folder = Release(name).folder
     log = fleet.folder / "decisions.jsonl"
     log.write_bytes(lzma.decompress((folder / "decisions.jsonl.xz").read_bytes()))
     case = ["--hosts", 2, "--duration", 4, "--out", fleet.folder / "whatif.html"]
     report = json.loads(fleet.tariff("whatif", log, "--fleet", folder / "policy.toml", *case, "--json"))
-    assert "1116 requests a second" in report["assumptions"][0]
+    assert f"{rate} requests a second" in report["assumptions"][0]

@@ -9,11 +9,14 @@ cd "$work"
 trap 'kill -9 $(jobs -p) 2>/dev/null; rm -r "$work"' EXIT
 
 role() { tariff "$@" --certs certs & }
+start_coordinator() {
+  role coordinator --name c0 --region local --listen $ip:7420 --store $ip:7430 "$@"
+  coordinator=$!
+}
 
 tariff certs certs --hosts $ip --operators ann >/dev/null
 tariff store run --listen $ip:7430 --data store --new &
-role coordinator --name c0 --region local --listen $ip:7420 --store $ip:7430 --policy "$out/policy.toml"
-coordinator=$!
+start_coordinator --data c0 --policy "$out/policy.toml"
 for seat in 0 1; do
   role matcher --region local --listen $ip:741$seat --coordinators $ip:7420 --decisions decisions$seat.jsonl
 done
@@ -26,6 +29,19 @@ done
 sleep 5
 
 tariff unpin --as ann -m "prices decide again"
+role host --region local --class standard --coordinators $ip:7420 --ranker fennel
+until unnamed=$(tariff status --hosts | grep -oP '^local/standard/\S\S+'); do sleep 1; done
+tariff drain "$unnamed" --wait --wait-timeout 1 || true
+# A drain that no cell lists, and a cap above the host budget.
+tariff policy show >plain.toml
+sed '/^hosts = /d' plain.toml - >cells.toml <<EOF
+[cells]
+local-0 = { region = "local", matchers = ["$ip:7410", "$ip:7411"], hosts = { standard = 2 } }
+far-0 = { region = "far", matchers = ["$ip:7412", "$ip:7413"], hosts = { fast = 3 } }
+EOF
+tariff policy apply cells.toml --exact
+tariff cap set loose 0.9
+tariff policy apply plain.toml
 tariff budget 0.3 --region local
 tariff policy show >usual.toml
 sed 's/^sample_share = .*/sample_share = 1/' usual.toml >sampled.toml
@@ -72,8 +88,25 @@ find "$out" -name 'version-*.toml' -size +100k -exec xz {} +
 tariff model list --json >"$out/models.json"
 tariff model show --json >"$out/model.json"
 tar -C kept --sparse --owner=0 --group=0 -cJf "$out/member.tar.xz" .
+# Only the coordinator's folder has this change. It finds its fleet by the authority's public certificate.
+tariff cap set kept 0.05 --force >/dev/null
+tariff policy show | xz >"$out/version-kept.toml.xz"
+cp -r c0 "$out/coordinator"
+cp certs/ca.crt "$out/authority.crt"
 # A host that stops saves its newest records.
 kill "${hosts[@]}"
 wait "${hosts[@]}"
 cp -r ledger0 "$out/ledger"
 cat decisions?.jsonl | xz >"$out/decisions.jsonl.xz"
+
+# What the census and the floors say of nodes that have all fallen silent.
+mapfile -t nodes < <(jobs -p)
+kill -9 "${nodes[@]}" 2>/dev/null || true
+wait
+rm -r store
+mv kept store
+tariff store run --listen $ip:7430 --data store &
+start_coordinator --data empty
+sleep 10
+(tariff status --hosts --json || true) |
+  python3 -c 'import json, sys; print(json.dumps({"matchers": json.load(sys.stdin)["matchers"]}, separators=(",", ":")))' >"$out/status.json"

@@ -141,6 +141,33 @@ TEST_P(OnLanes, AnErrorKeepsTheDepthsThatEndBeforeIt) {
   EXPECT_THAT(recorded_, ElementsAre(v1::Refusal::RANKER_FAILED));
 }
 
+TEST_P(OnLanes, ABusyRankerRaisesThePriceForAWhileAndHasNotFailed) {
+  Start(GetParam());
+  const auto busy_from = [&](int item) {
+    on_batch_ = [item](const Batch& batch, BatchResult& result) {
+      if (batch.begin + result.scored <= item) return;
+      result.failed = result.busy = true;
+      result.scored = std::max(item - batch.begin, 0);
+    };
+  };
+  const auto price = [&] {
+    scheduler_->SetCellPrice({1e-4F}, 1);
+    Admit(WantNoDepth);
+    return scheduler_->cleared().amount;
+  };
+  const float calm = price();
+  busy_from(700);
+  EXPECT_EQ(Serve(), "wide");
+  EXPECT_EQ(stop_, v1::Explanation::BUSY);
+  busy_from(0);
+  for (int request = 0; request < 10; ++request) EXPECT_EQ(Serve(), "RANKER_BUSY");
+  EXPECT_GT(price(), 2 * calm);
+  EXPECT_EQ(scheduler_->totals().ranker_failures, 0);
+  busy_from(INT32_MAX);
+  RunFor(FromSeconds(4));
+  EXPECT_FLOAT_EQ(price(), calm);
+}
+
 TEST_P(OnLanes, AThrowOfAnyTypeInOpenFailsOnlyThatRequestsFurtherWork) {
   Start(GetParam());
   on_open_ = [](int /*stage*/) { throw 7; };

@@ -38,6 +38,8 @@ std::string WhyItStopped(const v1::Explanation& explanation) {
       return "its user is in the holdout";
     case v1::Explanation::EXPLORED:
       return "that depth was drawn at random, to learn from";
+    case v1::Explanation::BUSY:
+      return "the ranker said that it was too busy for more";
     case v1::Explanation::FAILURE:
       return "the ranker failed or the host went silent after this depth";
     default:

@@ -73,6 +73,8 @@ Status::Limit RefusedFor(const TrafficSum& traffic) {
       return Status::DEADLINE;
     case v1::Refusal::RANKER_FAILED:
       return Status::RANKER_FAILURES;
+    case v1::Refusal::RANKER_BUSY:
+      return Status::BUSY_RANKERS;
     case v1::Refusal::TOO_MANY_REQUESTS:
       return Status::REQUESTS_IN_FLIGHT;
     case v1::Refusal::NO_HOST:

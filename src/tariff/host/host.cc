@@ -23,6 +23,7 @@
 #include "tariff/mesh/cause.h"
 #include "tariff/mesh/latencies.h"
 #include "tariff/mesh/mesh_role.h"
+#include "tariff/mesh/requests.h"
 
 namespace tariff {
 namespace {
@@ -153,7 +154,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void OnRefusal(Time now, const Job& job, v1::Refusal::Reason reason) override {
     ++refusals_;
     wire::Message message = RefusalFor(reason);
-    if (reason == v1::Refusal::RANKER_FAILED) message.mutable_reply()->set_lane_us(job.spent().count());
+    if (IsRankers(reason)) message.mutable_reply()->set_lane_us(job.spent().count());
     if (job.lost_a_call() || scheduler_.lanes().Hangs(now, job, rhythm_.pulse))
       message.mutable_reply()->set_casualties(1);
     Reply(now, job, std::move(message));
@@ -380,8 +381,10 @@ void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product&
     return OnMalformed(now, origin, std::string(ranking.status().message()), {});
   }
   if (!ranking.ok() || *ranking == nullptr) {
-    OnRankerError(now, ranking.ok() ? absl::InternalError("Begin gave no ranking") : ranking.status());
-    wire::Message message = Refuse(now, work, v1::Refusal::RANKER_FAILED);
+    const absl::Status error = ranking.ok() ? absl::InternalError("Begin gave no ranking") : ranking.status();
+    const v1::Refusal::Reason reason = RefusalOfRanker(error);
+    reason == v1::Refusal::RANKER_BUSY ? scheduler_.OnRankerBusy(now) : OnRankerError(now, error);
+    wire::Message message = Refuse(now, work, reason);
     message.mutable_reply()->set_lane_us(0);
     return Reply(now, origin, std::move(message));
   }
@@ -430,6 +433,7 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
   reply.set_provisional(provisional);
   v1::Answer& answer = *reply.mutable_answer();
   reply.set_depth(job.Answer(answer));
+  reply.set_empty(answer.items().empty() && answer.payload().empty());
   job.HandOff(reply);
   ever_warm_ = ever_warm_ || job.costs().any_warm();
   if (!provisional && ever_warm_) NoteWarmth(now, job, reply);
@@ -544,6 +548,8 @@ void HostRole::Collect(MetricSink& sink) const {
   sink.Counter("tariff_host_cuts_total", "Times that a request's planned depth was lowered.",
                count(totals.cuts));
   sink.Counter("tariff_host_ranker_failures_total", "Batches that failed.", count(totals.ranker_failures));
+  sink.Counter("tariff_host_ranker_busy_total", "Calls that the ranker was too busy for.",
+               count(totals.busy_calls));
   sink.Counter("tariff_host_calls_total", "Calls of a scorer.", count(totals.calls));
 }
 

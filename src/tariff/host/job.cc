@@ -26,6 +26,12 @@ v1::Explanation::Stop StopFor(Ledger::Step::Fate fate) {
   return fate == kBelowPrice ? v1::Explanation::PRICE : v1::Explanation::DEADLINE;
 }
 
+absl::Status ErrorOf(const BatchResult& result) {
+  if (result.busy) return absl::ResourceExhaustedError("the ranker is busy");
+  return result.malformed.empty() ? absl::InternalError("the ranker failed")
+                                  : absl::InvalidArgumentError(result.malformed);
+}
+
 int ShortestStage(const Catalog& catalog, int scorer) {
   int items = INT32_MAX;
   for (const Depth& depth : catalog.depths()) {
@@ -317,7 +323,7 @@ bool Job::Aim(const Knapsack::Choice& choice, Price price) {
   if (target_ != planned) Refresh();
   // A step that was turned down drops out of reach as the work goes on, and is still why the job stops.
   const bool news = stop != v1::Explanation::DEEPEST || worth(target_) > worth(planned);
-  if (news && !fixed_ && stop_ != v1::Explanation::FAILURE) stop_ = stop;
+  if (news && !fixed_ && stop_ != v1::Explanation::FAILURE && stop_ != v1::Explanation::BUSY) stop_ = stop;
   return worth(target_) < worth(planned);
 }
 
@@ -335,20 +341,18 @@ void Job::Isolate(int scorer) {
   Refresh();
 }
 
-void Job::FailFrom(int item, const std::string& malformed) {
+void Job::FailFrom(int item, const BatchResult& result) {
   // Optional items may have gone along with the baseline's last, and be back before its others.
   const std::vector<Stage>& baseline = catalog().depths()[kBaseline].stages;
-  if (!has_baseline_ && (baseline.size() > 1 || item < baseline.front().items)) {
-    status_.Update(malformed.empty() ? absl::InternalError("the ranker failed")
-                                     : absl::InvalidArgumentError(malformed));
-  }
+  if (!has_baseline_ && (baseline.size() > 1 || item < baseline.front().items))
+    status_.Update(ErrorOf(result));
   for (DepthSet rest = allowed_; rest != 0; rest &= rest - 1) {
     const int depth = std::countr_zero(rest);
     if (!progress_.EndsBefore(catalog().depths()[depth], item)) allowed_ &= ~(DepthSet{1} << depth);
   }
   while (target_ != kBaseline && !Has(allowed_, target_)) target_ = catalog().depths()[target_].parent;
-  if (worth(target_) <= worth(best_)) return Stop(v1::Explanation::FAILURE);
-  stop_ = v1::Explanation::FAILURE;
+  stop_ = result.busy ? v1::Explanation::BUSY : v1::Explanation::FAILURE;
+  if (worth(target_) <= worth(best_)) return Stop(stop_);
   steps_.Invalidate();
   Refresh();
 }

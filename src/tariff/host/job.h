@@ -148,10 +148,11 @@ class Job : public std::enable_shared_from_this<Job> {
   void Stop(v1::Explanation::Stop stop);
   // A call that it shared has failed as a whole. Its other calls of that scorer are its own.
   void Isolate(int scorer);
-  // The ranker has failed from this item of the open stage on. Only depths that end before it are left.
-  // `malformed` is the cause, if the fault is the request's.
-  void FailFrom(int item, const std::string& malformed);
-  // Not OK once it can have no answer. InvalidArgument if the fault is the request's.
+  // The ranker has given this `result` from this item of the open stage on. Only depths that end before it
+  // are left.
+  void FailFrom(int item, const BatchResult& result);
+  // Not OK once it can have no answer. InvalidArgument if the fault is the request's, and ResourceExhausted
+  // if the ranker was busy.
   const absl::Status& status() const { return status_; }
 
   // Nothing if it is done, or lanes must first finish what they hold.

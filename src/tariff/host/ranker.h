@@ -33,6 +33,10 @@ struct Ranked {
 // The calls that do not score, of a ranker and all its rankings, come one at a time, and Open may be on a
 // lane's thread. The host does nothing else meanwhile, so they must be quick. Any call but a
 // destructor may throw, which counts as an error for that request alone.
+//
+// Begin, Score and a Slice's status may give two errors that are no failure of the ranker. InvalidArgument
+// goes back to the caller as a malformed request. ResourceExhausted says that the ranker is too busy for this
+// call: the host's price rises, and the request keeps the depth that it has, or may go to another host.
 class Ranking {
  public:
   virtual ~Ranking() = default;
@@ -114,9 +118,8 @@ class Ranker {
   // slower than the rest, and a request that met it would be late. If it throws, the host does not start.
   virtual void WarmUp() {}
 
-  // InvalidArgument goes back to the caller as a malformed request. `catalog` outlives the ranking, and
-  // `request` does not. Its candidates, if it has any, are checked and have no repeated id. The host cuts an
-  // answer that is longer than its `answer_items`.
+  // `catalog` outlives the ranking, and `request` does not. Its candidates, if it has any, are checked and
+  // have no repeated id. The host cuts an answer that is longer than its `answer_items`.
   virtual absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
                                                          const Catalog& catalog) = 0;
 

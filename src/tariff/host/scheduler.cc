@@ -98,7 +98,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
   const bool worse = overran && NoteWorstCase(now, call, result);
   // Nobody can tell which request failed such a call, so each is tried again alone.
   const bool unclear = result.size() > 1 && std::ranges::all_of(result, [](const BatchResult& part) {
-                         return part.failed && !part.lost && part.malformed.empty();
+                         return part.failed && !part.lost && !part.busy && part.malformed.empty();
                        });
   const Compute fixed_before = pace.Fixed(call.scorer);
   const float pace_before = pace.Of(call.scorer);
@@ -127,17 +127,19 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
       job->Isolate(batch.scorer);
       continue;
     }
-    if (optional && part.malformed.empty() && (part.failed || part.scored > 0))
+    const bool rankers_fault = part.failed && !part.busy && part.malformed.empty();
+    if (optional && (rankers_fault || (!part.failed && part.scored > 0)))
       failing_.OnBatch(now, call.scorer, job->kind(), job->origin().id, part.failed, part.lost || overran);
     if (!part.failed) continue;
-    totals_.ranker_failures += part.malformed.empty() ? 1 : 0;
-    job->FailFrom(batch.begin + part.scored, part.malformed);
+    totals_.ranker_failures += rankers_fault ? 1 : 0;
+    job->FailFrom(batch.begin + part.scored, part);
     // A call that was lost in a stall says nothing of its request, which is worth sending again.
     if (call.start < revived_at_ && absl::IsInternal(job->status()) && job->queued())
       Refuse(now, job, {.reason = v1::Refusal::NO_TIME});
   }
   if (!call.optional()) lanes_.SetFixed(now, FromMillis(pace.Fixed(call.scorer).amount));
   ++totals_.calls;
+  if (std::ranges::any_of(result, &BatchResult::busy)) OnRankerBusy(now);
   const MeteredLanes::Part& front = call.parts.front();
   const bool slow = result.front().scored < front.batch.size() || overran || front.job->costs().probes() ||
                     front.job->costs().Unproved(front.batch.scorer);
@@ -180,6 +182,17 @@ void Scheduler::MoveOveragesTo(uint32_t seat, wire::Reply& reply) {
 void Scheduler::OnRankerError(Time now, const absl::Status& error) {
   ++totals_.ranker_failures;
   listener_.OnRankerError(now, error);
+}
+
+void Scheduler::OnRankerBusy(Time now) {
+  ++totals_.busy_calls;
+  busy_ranker_.OnBusy(now);
+}
+
+Compute Scheduler::Owed(Time now) const {
+  const auto rate = static_cast<float>(lanes_.paced() * lanes_.count());
+  return lanes_.Debts(now).deficit * OwedWeight(deadline_) +
+         Compute{busy_ranker_.Deadlines(now) * Millis(deadline_) * rate};
 }
 
 void Scheduler::OnCallDone(Time now, int lane, const CallResult& result) {
@@ -343,8 +356,9 @@ bool Scheduler::Conclude(Time now, Job& job, bool baseline) {
 void Scheduler::SendFailure(Time now, const Job& job) {
   if (absl::IsInvalidArgument(job.status()))
     return listener_.OnMalformed(now, job.origin(), std::string(job.status().message()), job.spent());
-  Record(now, job, {.reason = v1::Refusal::RANKER_FAILED});
-  listener_.OnRefusal(now, job, v1::Refusal::RANKER_FAILED);
+  const v1::Refusal::Reason reason = RefusalOfRanker(job.status());
+  Record(now, job, {.reason = reason});
+  listener_.OnRefusal(now, job, reason);
 }
 
 void Scheduler::Send(Time now) {

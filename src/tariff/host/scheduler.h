@@ -6,6 +6,7 @@
 
 #include "tariff/cost/probes.h"
 #include "tariff/economy/congestion.h"
+#include "tariff/host/busy_ranker.h"
 #include "tariff/host/dispatch.h"
 #include "tariff/host/failing_scorers.h"
 #include "tariff/host/job_queue.h"
@@ -35,6 +36,7 @@ class Scheduler {
     uint64_t calls = 0;
     uint64_t cuts = 0;
     uint64_t ranker_failures = 0;
+    uint64_t busy_calls = 0;
   };
 
   // `ledger` may be null.
@@ -58,6 +60,8 @@ class Scheduler {
   void Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool trial);
   // Starts the next calls. It leaves the listener alone: what there is to send brings NextWake forward.
   void OnCallDone(Time now, int lane, const CallResult& result);
+  // The ranker has turned a call away.
+  void OnRankerBusy(Time now);
   // Drops one request's remaining work. The listener hears no more of it.
   void Cancel(Time now, const Job::Origin& origin);
   // For when a baseline has run past its estimate, or the allowance has fallen.
@@ -141,8 +145,8 @@ class Scheduler {
   void OnRankerError(Time now, const absl::Status& error);
   void Decide(Time now);
   void Expire(Time now);
-  // The part of the backlog that is owed to the pacer.
-  Compute Owed(Time now) const { return lanes_.Debts(now).deficit * OwedWeight(deadline_); }
+  // The part of the backlog that is no job's: what is owed to the pacer, and what a busy ranker has besides.
+  Compute Owed(Time now) const;
   Outlook OutlookAt(Time now) const;
   // What is left for the job's optional work, and that of the jobs before it, beside the `committed` work.
   Compute RoomFor(Time now, Job& job, Compute committed);
@@ -165,6 +169,7 @@ class Scheduler {
   Paces paces_;
   bool knows_places_;
   FailingScorers failing_;
+  BusyRanker busy_ranker_;
   Probes probes_;
   Time saves_until_ = kLongAgo;
   Knapsack knapsack_;

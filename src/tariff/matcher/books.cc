@@ -219,7 +219,7 @@ void Books::OnUnanswered(Time now, Order& order, std::span<const PoolView> pools
   }
   // A cell that answers nothing may be at fault itself. Another then serves it, and does not count it.
   if (now >= answered_at_ + kWindow) return;
-  if (order.reason == v1::Refusal::RANKER_FAILED) {
+  if (IsRankers(order.reason)) {
     // A host that has died or hung on it states no lane time.
     if (order.own_casualties == 0) TakeBackUnrun(order);
   } else if (Brief(order) && !order.may_bounce && !AnyOverdrawn(pools)) {

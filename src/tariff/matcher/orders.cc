@@ -372,7 +372,7 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
     using enum Dispatcher::Refused;
     const v1::Refusal::Reason reason = reply.refusal().reason();
     if (auto* order = static_cast<Order*>(dispatcher_.requests().Find(reply.id()))) {
-      if (reason == v1::Refusal::RANKER_FAILED) books_.OnRankerFailure(*order, reply);
+      if (IsRankers(reason)) books_.OnRankerFailure(*order, reply);
       if (std::exchange(order->probe, false)) probes_.Charge(now, BaselineOf(*order), kRefusedProbe, lanes_);
     }
     return dispatcher_.OnRefusal(now, host, reply.id(), reason,

@@ -26,6 +26,11 @@ constexpr bool MayPass(v1::Refusal::Reason reason) {
   return reason == v1::Refusal::NO_TIME || reason == v1::Refusal::NO_HOST || reason == v1::Refusal::DRAINING;
 }
 
+// Whether a ranker was called, and gave an error.
+constexpr bool IsRankers(v1::Refusal::Reason reason) {
+  return reason == v1::Refusal::RANKER_FAILED || reason == v1::Refusal::RANKER_BUSY;
+}
+
 // A request that may have crashed or hung this many nodes is sent to no more.
 inline constexpr uint32_t kMostCasualties = 3;
 

@@ -3,14 +3,23 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "absl/strings/escaping.h"
+#include "absl/strings/match.h"
 #include "tariff/net/loop.h"
 
 namespace tariff {
 namespace {
 
 constexpr Duration kLogEvery = std::chrono::seconds(10);
+
+// gRPC's libraries give a message that is too large the code of a busy server. These are their words, and
+// those of Tariff's own.
+bool IsAboutSize(const absl::Status& status) {
+  return std::ranges::any_of(std::array{"larger than max", "exceeds maximum size", "over the limit of"},
+                             [&](const char* words) { return absl::StrContains(status.message(), words); });
+}
 
 }  // namespace
 
@@ -74,6 +83,8 @@ void RealLanes::Blame(const absl::Status& status, BatchResult& result) {
   result.failed = true;
   if (absl::IsInvalidArgument(status)) {
     result.malformed = "the ranker rejects the request: " + std::string(status.message());
+  } else if (absl::IsResourceExhausted(status) && !result.lost && !IsAboutSize(status)) {
+    result.busy = true;
   } else if (Now() - logged_at_.load() >= kLogEvery) {
     logged_at_ = Now();
     spdlog::warn("the ranker failed: {}", absl::CHexEscape(status.ToString().substr(0, 500)));

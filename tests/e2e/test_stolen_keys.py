@@ -128,10 +128,3 @@ def test_a_host_that_has_its_own_key_outlasts_the_shared_one(rekeyed):
     rekeyed.tariff("certs", rekeyed.certs, "--revoke", rekeyed.certs / "host.crt")
     wait_for(lambda: rekeyed.matchers_say("certificate revoked"), "both matchers to end its links")
     promise(any(rekeyed.answering_host() for _ in range(2)), "it no longer serves")
-
-
-@known_bug("a gateway without --tls takes any local user for a client")
-def test_a_local_user_without_a_key_is_not_served(keyed):
-    keyed.run_host("host", 0, "host/local/standard/0")
-    wait_for(lambda: "ready\n" in (keyed.folder / "gateway.log").read_text(), "the gateway")
-    promise(not any(keyed.answering_host() for _ in range(20)), "a caller without a key got an answer")

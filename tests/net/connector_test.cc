@@ -10,7 +10,9 @@ namespace {
 class ConnectorTest : public NetTest {
  protected:
   std::unique_ptr<Listener> Listen(const std::string& address) {
-    return Listener::Open(loop_, address, {}, [this](auto /*stream*/) { ++accepted_; }).value();
+    // Connect() hangs up at once, after which no user could be told.
+    const auto count = [this](auto /*stream*/) { ++accepted_; };
+    return Listener::Open(loop_, address, {}, count, {.for_anyone = true}).value();
   }
 
   template <typename Target>

@@ -73,11 +73,12 @@ GrpcFront::~GrpcFront() {
 }
 
 absl::StatusOr<std::unique_ptr<GrpcFront>> GrpcFront::Open(Switchboard& board, const std::string& address,
-                                                           TlsPtr tls, size_t memory_mb) {
+                                                           TlsPtr tls, size_t memory_mb,
+                                                           const LocalUsers& local_users) {
   auto front = std::make_unique<GrpcFront>(board, memory_mb, std::move(tls));
-  auto listener = Listener::Open(board.loop(), address, front->shared_->options,
-                                 std::bind_front(&GrpcFront::Accept, front.get()),
-                                 {.connections = (memory_mb << 20) / 2 / kConnectionBytes});
+  auto listener = Listener::Open(
+      board.loop(), address, front->shared_->options, std::bind_front(&GrpcFront::Accept, front.get()),
+      {.connections = (memory_mb << 20) / 2 / kConnectionBytes, .local_users = local_users});
   if (!listener.ok()) return listener.status();
   front->listener_ = *std::move(listener);
   front->address_ = front->listener_->address();

@@ -31,10 +31,12 @@ class GrpcFront {
   // What they have in common. Any thread may hold it.
   struct Shared;
 
-  // With `tls`, callers need a client's or an operator's credential. Without, `address` must be loopback.
+  // With `tls`, callers need a client's or an operator's credential. Without, `address` must be loopback, and
+  // callers must be root, this process's user or among `local_users`.
   static absl::StatusOr<std::unique_ptr<GrpcFront>> Open(Switchboard& board, const std::string& address,
                                                          TlsPtr tls,
-                                                         size_t memory_mb = kDefaultCallerMemoryMb);
+                                                         size_t memory_mb = kDefaultCallerMemoryMb,
+                                                         const LocalUsers& local_users = {});
   // One that does not listen.
   GrpcFront(Switchboard& board, size_t memory_mb, TlsPtr tls = nullptr);
   // One for another thread. Its listener takes the sockets that are dealt to it.

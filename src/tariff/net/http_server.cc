@@ -11,6 +11,14 @@ constexpr size_t kMaxRequestBytes = 16 << 10;
 constexpr size_t kMaxConnections = 64;
 constexpr Duration kExchangeTimeout = std::chrono::seconds(10);
 
+std::string Response(http_status status, const HttpServer::Page& page) {
+  return absl::StrCat(
+      "HTTP/1.1 ", static_cast<int>(status), " ", http_status_str(status),
+      "\r\nContent-Type: ", page.content_type, "\r\nContent-Length: ", page.body.size(),
+      "\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\nConnection: close\r\n\r\n",
+      page.body);
+}
+
 }  // namespace
 
 class HttpServer::Exchange final : Stream::Handler {
@@ -58,11 +66,7 @@ class HttpServer::Exchange final : Stream::Handler {
 
   void Answer(http_status status, const Page& page) {
     answered_ = true;
-    absl::StrAppend(
-        &stream_->Output(), "HTTP/1.1 ", static_cast<int>(status), " ", http_status_str(status),
-        "\r\nContent-Type: ", page.content_type, "\r\nContent-Length: ", page.body.size(),
-        "\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\nConnection: close\r\n\r\n",
-        page.body);
+    stream_->Output() += Response(status, page);
     stream_->Finish();
   }
 
@@ -81,14 +85,17 @@ class HttpServer::Exchange final : Stream::Handler {
 HttpServer::HttpServer(Loop& loop) : loop_(loop) {}
 HttpServer::~HttpServer() = default;
 
-absl::Status HttpServer::Listen(const std::string& address, StreamOptions options, bool for_anyone) {
+absl::Status HttpServer::Listen(const std::string& address, StreamOptions options, ListenLimits limits) {
   options.protocol = "http/1.1";
   const auto accept = [this](std::unique_ptr<Stream> stream) {
     const auto exchange = std::make_shared<Exchange>(*this, std::move(stream));
     exchanges_.emplace(exchange.get(), exchange);
   };
-  auto listener = Listener::Open(loop_, address, std::move(options), accept,
-                                 {.connections = kMaxConnections, .for_anyone = for_anyone});
+  limits.connections = kMaxConnections;
+  limits.refusal = [](const std::string& why) {
+    return Response(HTTP_STATUS_FORBIDDEN, {"text/plain", why + "\n"});
+  };
+  auto listener = Listener::Open(loop_, address, std::move(options), accept, std::move(limits));
   if (!listener.ok()) return listener.status();
   listener_ = *std::move(listener);
   return absl::OkStatus();

@@ -26,7 +26,7 @@ class HttpServer {
   ~HttpServer();
 
   void Get(const std::string& path, Handler handler) { pages_[path] = std::move(handler); }
-  absl::Status Listen(const std::string& address, StreamOptions options, bool for_anyone = false);
+  absl::Status Listen(const std::string& address, StreamOptions options, ListenLimits limits = {});
   // Only after Listen().
   std::string address() const { return listener_->address(); }
 

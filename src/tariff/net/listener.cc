@@ -12,6 +12,7 @@ namespace {
 // So that handshakes that have begun get most of the turns.
 constexpr int kAcceptsPerTurn = 4;
 constexpr int kTriesPerTurn = 256;
+constexpr size_t kMostRefused = 16;
 constexpr Duration kPauseOnError = std::chrono::milliseconds(50);
 
 size_t Holders(const Stream::Ticket& ticket) { return ticket.use_count() - 1; }
@@ -44,7 +45,7 @@ Listener::Listener(Loop& loop, StreamOptions options, Accept accept, ListenLimit
     : loop_(loop),
       options_(std::move(options)),
       accept_(std::move(accept)),
-      limits_(limits),
+      limits_(std::move(limits)),
       resume_(loop, [this](Time) {
         for (const auto& port : ports_) port->Await(EPOLLIN);
       }) {}
@@ -57,12 +58,13 @@ absl::StatusOr<std::unique_ptr<Listener>> Listener::Open(Loop& loop, const std::
   };
   const Endpoints endpoints = Resolve(address);
   if (!endpoints.ok()) return failure(endpoints.status().message());
-  std::unique_ptr<Listener> listener(new Listener(loop, std::move(options), std::move(accept), limits));
-  const bool secure = listener->options_.tls != nullptr;
+  std::unique_ptr<Listener> listener(
+      new Listener(loop, std::move(options), std::move(accept), std::move(limits)));
+  const bool only_local = listener->IsOnlyLocal();
   uint16_t number = endpoints->front().port();
   absl::Status first_failure;
   for (Endpoint endpoint : *endpoints) {
-    if (!secure && !limits.for_anyone && !endpoint.address().is_loopback())
+    if (only_local && !endpoint.address().is_loopback())
       return failure("beyond loopback, it requires mutual TLS");
     endpoint.port(number);
     absl::StatusOr<Descriptor> port = Bind(endpoint);
@@ -104,9 +106,26 @@ void Listener::AcceptSome(Watch& port) {
       continue;
     }
     Arrival arrival{std::move(socket), peer.address().to_string(), open_};
-    deal ? deal(std::move(arrival)) : Take(std::move(arrival));
+    IsOnlyLocal() ? CheckUser(std::move(arrival)) : Admit(std::move(arrival));
     ++accepted;
   }
+}
+
+void Listener::CheckUser(Arrival arrival) {
+  const auto held = std::make_shared<Arrival>(std::move(arrival));
+  gate_.Check(held->socket.get(), [this, held](const absl::Status& allowed) {
+    if (allowed.ok()) return Admit(std::move(*held));
+    if (!absl::IsNotFound(allowed)) TurnAway(std::move(held->socket), std::string(allowed.message()));
+  });
+}
+
+void Listener::TurnAway(Descriptor socket, const std::string& why) {
+  WarnRarely(absl::StrCat(address_, " refuses a connection: ", why));
+  const std::string refusal = limits_.refusal ? limits_.refusal(why) : "";
+  send(socket.get(), refusal.data(), refusal.size(), MSG_NOSIGNAL);
+  shutdown(socket.get(), SHUT_WR);
+  if (refused_.size() == kMostRefused) refused_.pop_front();
+  refused_.push_back(std::move(socket));
 }
 
 void Listener::Take(Arrival arrival) {

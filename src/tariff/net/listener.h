@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "tariff/net/local_users.h"
 #include "tariff/net/stream.h"
 
 namespace tariff {
@@ -15,8 +16,12 @@ struct ListenLimits {
   size_t connections = 16'384;
   // Connections whose peer is not yet verified. Past this the oldest is closed, so idle ones keep nobody out.
   size_t handshakes = 1024;
-  // Allows plaintext beyond loopback, for a port that holds nothing private.
+  // Allows plaintext from any machine and user, for a port that holds nothing private.
   bool for_anyone = false;
+  // Otherwise plaintext is only for root, this process's user and these.
+  LocalUsers local_users;
+  // If set, it gives what another user is sent, in the port's protocol.
+  std::function<std::string(const std::string& why)> refusal;
 };
 
 // Accepts streams until it is dropped. Connections past the limit are closed at once.
@@ -46,7 +51,11 @@ class Listener {
   std::function<void(Arrival)> deal;
 
  private:
+  bool IsOnlyLocal() const { return !options_.tls && !limits_.for_anyone; }
   void AcceptSome(Watch& port);
+  void CheckUser(Arrival arrival);
+  void Admit(Arrival arrival) { deal ? deal(std::move(arrival)) : Take(std::move(arrival)); }
+  void TurnAway(Descriptor socket, const std::string& why);
   Stream::Ticket AwaitHandshake(int socket);
 
   Loop& loop_;
@@ -59,6 +68,9 @@ class Listener {
   const Stream::Ticket open_ = std::make_shared<bool>();
   // Oldest first, each the number of its socket.
   std::deque<std::weak_ptr<int>> unverified_;
+  // The last few that were turned away. To close one at once could reset it before its refusal is read.
+  std::deque<Descriptor> refused_;
+  LocalGate gate_{loop_, limits_.local_users};
 };
 
 }  // namespace tariff

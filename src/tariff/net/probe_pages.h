@@ -18,7 +18,7 @@ class ProbePages {
 
   // Does nothing if `address` is empty.
   absl::Status Listen(const std::string& address) {
-    return address.empty() ? absl::OkStatus() : http_.Listen(address, {}, /*for_anyone=*/true);
+    return address.empty() ? absl::OkStatus() : http_.Listen(address, {}, {.for_anyone = true});
   }
 
  private:

@@ -130,6 +130,13 @@ void AddNodeFlags(CLI::App& command, const std::string& role, NodeOptions& optio
   command.add_option("--bind", options.bind, "Source address of outbound connections")->type_name("IP");
   AddAddress(command, "--http", options.http, "Where to serve /metrics; beyond loopback, with mutual TLS");
   AddProbesFlag(command, options.probes);
+  command
+      .add_option("--local-users", options.local_users,
+                  "Who may use its plaintext ports, besides root and its own user")
+      ->type_name("USER,...")
+      ->delimiter(',');
+  command.add_option("--local-group", options.local_group, "A group whose members may use them too")
+      ->type_name("GROUP");
   command.add_option("--log-level", options.log_level, "Least severe lines to log")
       ->check(CLI::IsMember({"debug", "info", "warn", "error", "off"}))
       ->capture_default_str();

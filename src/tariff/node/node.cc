@@ -79,11 +79,15 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Make(const NodeOptions& options, Kin
   const bool plaintext = kind == Kind::kClient && options.certs.empty();
   absl::StatusOr<TlsPtr> tls = plaintext ? TlsPtr() : Tls::Load(options.certs, KindName(kind));
   if (!tls.ok()) return tls.status();
+  const absl::StatusOr<LocalUsers> local_users = LocalUsers::Named(options.local_users, options.local_group);
+  if (!local_users.ok()) return local_users.status();
   std::unique_ptr<Node> node(new Node(options, kind, *tls));
+  node->local_users_ = *local_users;
   if (!options.http.empty()) {
-    const absl::Status status =
-        node->http_.Listen(options.http, {.tls = IsLoopback(options.http) ? nullptr : *tls,
-                                          .peers = {Kind::kClient, Kind::kOperator, Kind::kTeam}});
+    const absl::Status status = node->http_.Listen(options.http,
+                                                   {.tls = IsLoopback(options.http) ? nullptr : *tls,
+                                                    .peers = {Kind::kClient, Kind::kOperator, Kind::kTeam}},
+                                                   {.local_users = *local_users});
     if (!status.ok()) return status;
     spdlog::info("pages are at {}", node->http_.address());
   }

@@ -31,6 +31,9 @@ struct NodeOptions {
   std::optional<int64_t> batch_us;
   // HOST:PORT of /live and /ready, in plain HTTP; none if empty.
   std::string probes = {};
+  // Who may use its plaintext ports, besides root and its own user. Each is a name or a number.
+  std::vector<std::string> local_users = {};
+  std::string local_group = {};
 };
 
 // A process that runs one role: its loop, links, metrics and signals.
@@ -42,6 +45,7 @@ class Node {
   Switchboard& network() { return network_; }
   HttpServer& http() { return http_; }
   const TlsPtr& tls() const { return tls_; }
+  const LocalUsers& local_users() const { return local_users_; }
   uint64_t seed() const { return seed_; }
 
   // Links like this node's, for another thread's loop. Any thread may call it.
@@ -73,6 +77,7 @@ class Node {
   Loop loop_;
   TlsPtr tls_;
   std::vector<TlsPtr> credentials_;
+  LocalUsers local_users_;
   uint64_t seed_;
   const std::optional<int64_t> batch_us_;
   const StreamOptions dialling_;

@@ -152,7 +152,8 @@ absl::Status RunProxy(Node& node, ProxyOptions options) {
   if (!IsLoopback(options.listen)) {
     return absl::InvalidArgumentError("the proxy takes plaintext, so it listens only on loopback");
   }
-  const auto opened = GrpcFront::Open(node.network(), options.listen, nullptr, options.memory_mb);
+  const auto opened =
+      GrpcFront::Open(node.network(), options.listen, nullptr, options.memory_mb, node.local_users());
   if (!opened.ok()) return opened.status();
   GrpcFront& front = **opened;
   spdlog::info("serving gRPC on {}, in plaintext", front.address());

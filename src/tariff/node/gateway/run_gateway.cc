@@ -69,8 +69,8 @@ void DealAgain(GrpcFront& first, Threads& threads) {
 
 absl::Status RunGateway(Node& node, GatewayOptions options, ValueModel* model) {
   const bool tls = options.tls || !IsLoopback(options.listen);
-  const auto opened =
-      GrpcFront::Open(node.network(), options.listen, tls ? node.tls() : nullptr, options.memory_mb);
+  const auto opened = GrpcFront::Open(node.network(), options.listen, tls ? node.tls() : nullptr,
+                                      options.memory_mb, node.local_users());
   if (!opened.ok()) return opened.status();
   GrpcFront& front = **opened;
   spdlog::info("serving gRPC on {}, {}", front.address(), tls ? "with mutual TLS" : "in plaintext");

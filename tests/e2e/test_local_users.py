@@ -1,0 +1,94 @@
+"""Who may use a plaintext port. The nodes run as root, and callers as other users."""
+
+import grp
+import os
+import pwd
+import socket
+from contextlib import closing
+from urllib.request import urlopen
+
+import pytest
+
+from by_hand import ByHand
+from harness import ROOT
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can call as another user")
+NOBODY, DAEMON = pwd.getpwnam("nobody"), pwd.getpwnam("daemon")
+UNLISTED = 54321
+HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
+
+
+def connect(user, address):
+    """A socket belongs to the user who made it."""
+    os.seteuid(user)
+    try:
+        made = socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET)
+    finally:
+        os.seteuid(0)
+    made.settimeout(60)
+    made.connect(address)
+    return made
+
+
+def is_served(user, address):
+    with connect(user, address) as connection:
+        connection.sendall(HTTP2_PREFACE)
+        return connection.recv(1) != b""
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    with closing(ByHand(tmp_path)) as made:
+        made.start_store("--new")
+        made.start_coordinator("--policy", ROOT / "tests/net/policy.toml")
+        yield made
+
+
+def start(fleet, role, *flags):
+    place = {
+        "gateway": ["--region", "local", "--coordinators", fleet.coordinator],
+        "proxy": ["--gateways", f"{fleet.ip}:7409"],
+    }
+    fleet.start(role, role, *place[role], "--listen", f"{fleet.ip}:7400", "--http", f"{fleet.ip}:7480", *flags)
+    fleet.await_log(role, "serving gRPC")
+    return fleet.ip, 7400
+
+
+@pytest.mark.parametrize("role", ["gateway", "proxy"])
+def test_a_local_user_without_a_key_is_not_served(fleet, role):
+    address = start(fleet, role)
+    assert is_served(0, address)
+    assert not is_served(NOBODY.pw_uid, address)
+    assert not is_served(NOBODY.pw_uid, (f"::ffff:{fleet.ip}", 7400))
+    fleet.await_log(role, f"user {NOBODY.pw_uid} may not use this plaintext port")
+
+
+def test_named_users_and_a_groups_members_are_served(fleet):
+    address = start(fleet, "gateway", "--local-users", UNLISTED, "--local-group", grp.getgrgid(NOBODY.pw_gid).gr_name)
+    for _ in range(2):
+        served = [is_served(user, address) for user in (NOBODY.pw_uid, UNLISTED, DAEMON.pw_uid, UNLISTED + 1)]
+        assert served == [True, True, False, False]
+    assert is_served(NOBODY.pw_uid, (f"::ffff:{fleet.ip}", 7400))
+
+
+def test_a_page_tells_another_user_why_it_is_refused(fleet):
+    start(fleet, "gateway")
+    with connect(NOBODY.pw_uid, (fleet.ip, 7480)) as connection:
+        connection.sendall(b"GET /metrics HTTP/1.1\r\n\r\n")
+        page = connection.makefile("rb").read()
+    assert page.startswith(b"HTTP/1.1 403") and b"--local-group" in page and b"tariff_" not in page
+    with urlopen(f"http://{fleet.ip}:7480/metrics", timeout=60) as own:
+        assert b"tariff_" in own.read()
+
+
+def test_probes_stay_open_to_all(fleet):
+    start(fleet, "gateway", "--probes", f"{fleet.ip}:7481")
+    with connect(NOBODY.pw_uid, (fleet.ip, 7481)) as connection:
+        connection.sendall(b"GET /live HTTP/1.1\r\n\r\n")
+        assert connection.makefile("rb").read().endswith(b"yes\n")
+
+
+@pytest.mark.parametrize("flag", ["--local-users", "--local-group"])
+def test_an_unknown_name_is_an_error(tmp_path, flag):
+    result = ByHand(tmp_path).run("proxy", "--gateways", "127.0.0.1:1", flag, "no-such-name")
+    assert (result.returncode, "no-such-name" in result.stderr) == (2, True), result.stderr

@@ -19,8 +19,7 @@ With an odd number any two halves meet, and this cannot happen. Test: `KnownBugO
 
 ## A backup cannot know what nobody has noticed
 
-All the store's disks go back, and the coordinators are down. The command then sees just what it would if the store were sound and nothing had been changed since.
-To fail in both runs would leave no way to take a backup while coordinators are down, or from a job that has only the store's key. Test: `test_nor_before_any_coordinator*`.
+We argued this, and were wrong to stop there: [the backup now asks](confirmed-backups.md), and fails without an answer.
 
 ## A restore by 0.4.0 goes by clocks
 

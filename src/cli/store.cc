@@ -8,7 +8,6 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_format.h"
 #include "cli/commands.h"
-#include "cli/operating.h"
 #include "tariff/net/log.h"
 #include "tariff/net/probe_pages.h"
 #include "tariff/node/flags.h"
@@ -27,7 +26,6 @@ struct Flags {
   std::string log_level = "info";
   std::string file;
   std::string probes;
-  FleetFlags fleet{.timeout_s = 2};
   uint64_t above = 0;
   bool accept_loss = false;
   bool json = false;
@@ -146,18 +144,6 @@ absl::Status Print(const Flags& flags, const std::string& done, const absl::Stat
   return absl::OkStatus();
 }
 
-// Only coordinators can tell that the store has lost versions. A backup must also work when none answers.
-absl::StatusOr<Version> Backup(Flags& flags) {
-  flags.fleet.certs = flags.access.certs;
-  const absl::StatusOr<Operator> fleet = Connect(flags.fleet);
-  if (!fleet.ok() && !flags.fleet.name.empty() && !flags.fleet.coordinators.empty()) return fleet.status();
-  wire::FleetStatus status;
-  if (fleet.ok() && !flags.accept_loss) status = fleet->Status().value_or(status);
-  if (status.store_behind()) return store::BehindError();
-  // The coordinator may not have read the store since that went back.
-  return store::Backup(flags.access, flags.file, Version{status.version()}, flags.accept_loss);
-}
-
 }  // namespace
 
 void AddStore(CLI::App& app) {
@@ -171,16 +157,11 @@ void AddStore(CLI::App& app) {
 
   CLI::App& backup = AddCommand(family, "backup", "Save the newest version and the history", *flags);
   backup.add_option("file", flags->file, "The file to write")->required();
-  // A bad address is as one that does not answer.
-  backup.add_option("--coordinators", flags->fleet.coordinators, "Asked whether the store has lost versions")
-      ->envname("TARIFF_COORDINATORS")
-      ->delimiter(',')
-      ->allow_extra_args(false);
-  backup.add_option("--as", flags->fleet.name, "Ask them with operator-NAME.crt")
-      ->envname("TARIFF_OPERATOR")
-      ->type_name("NAME");
-  backup.add_flag("--accept-loss", flags->accept_loss, "Save the store even if it has lost versions");
-  OnRun(backup, [flags] { return Print(*flags, "saved", Backup(*flags)); });
+  backup.add_flag("--accept-loss", flags->accept_loss,
+                  "Save the store though no coordinators confirm that it is whole");
+  OnRun(backup, [flags] {
+    return Print(*flags, "saved", store::Backup(flags->access, flags->file, flags->accept_loss));
+  });
 
   CLI::App& restore = AddCommand(family, "restore", "Fill a store of empty members from a backup", *flags);
   restore.add_option("file", flags->file, "The backup")->required();

@@ -1,9 +1,10 @@
 // Coordinators that are given another store one at a time, while operators make changes.
 #include <deque>
-#include <optional>
+#include <map>
 #include <set>
 
 #include "control/small_fleet.h"
+#include "tariff/policy/lineage.h"
 
 namespace tariff {
 namespace {
@@ -12,8 +13,8 @@ namespace {
 class OtherStore final : public Store {
  public:
   // With `newest` null, it is the first store.
-  OtherStore(Store& first, SnapshotPtr* newest, uint64_t identity, std::optional<VersionId>& behind)
-      : first_(first), newest_(newest), identity_(identity), behind_(behind) {}
+  OtherStore(Store& first, SnapshotPtr* newest, uint64_t identity)
+      : first_(first), newest_(newest), identity_(identity) {}
 
   uint64_t identity() const override { return identity_; }
   void Read(Callback<absl::StatusOr<SnapshotPtr>> done) override {
@@ -29,7 +30,7 @@ class OtherStore final : public Store {
       done(now, absl::OkStatus());
     });
   }
-  void MarkAsBehind(VersionId found) override { behind_ = found; }
+  void OnDoubt(const Callback<Assurance>& ask) override { on_doubt = ask; }
   void Watch(Callback<SnapshotPtr> on_version) override {
     if (newest_ == nullptr) first_.Watch(std::move(on_version));
   }
@@ -37,27 +38,29 @@ class OtherStore final : public Store {
   void SaveModel(const std::string&, uint64_t, std::string, uint64_t, Callback<absl::Status>) override {}
   void ReadModels(const std::string&, Callback<absl::StatusOr<std::vector<std::string>>>) override {}
 
+  Callback<Assurance> on_doubt;
+
  private:
   Store& first_;
   SnapshotPtr* newest_;
   uint64_t identity_;
-  std::optional<VersionId>& behind_;
 };
 
 struct Stores {
   lab::sim::Options With(lab::sim::Options options) {
     options.parts.coordinator = [this](CoordinatorConfig config, Network& network, Store& first) {
-      Store& store = clients.emplace_back(first, moving ? &second : nullptr, moving && told_apart ? 2 : 1,
-                                          moving ? second_behind : first_behind);
-      return MakeCoordinator(std::move(config), network, store);
+      OtherStore& store =
+          clients.emplace_back(first, moving ? &second : nullptr, moving && told_apart ? 2 : 1);
+      std::unique_ptr<Coordinator> made = MakeCoordinator(std::move(config), network, store);
+      client_of[made.get()] = &store;
+      return made;
     };
     return options;
   }
 
   std::deque<OtherStore> clients;
+  std::map<const Role*, OtherStore*> client_of;
   SnapshotPtr second;
-  // Each store's mark for backups.
-  std::optional<VersionId> first_behind, second_behind;
   // Coordinators that start get the second.
   bool moving = false;
   bool told_apart = true;
@@ -107,30 +110,28 @@ TEST_P(TwoStores, AMoveLosesNoChangeAndAMinorityStoresNothing) {
   EXPECT_NE(SetBudget(0.5), 0);
 }
 
-TEST_P(TwoStores, AMoveMarksTheOneThatLacksVersions) {
+TEST_P(TwoStores, InAMoveNoBackupOfAStoreThatLacksChangesIsConfirmed) {
+  int confirmed = 0;
   for (const NodeId node : coordinators_) {
     Restart({node});
-    SetCaps(3);
     RunFor(3s);
-    // The first read may come before any colleague is heard.
-    second_behind.reset();
+    SetCaps(3);
     RunFor(2s);
-    if (second) break;
-    EXPECT_EQ(second_behind, VersionId{});
-    EXPECT_NE(first_behind, IdOf(store().newest()));
+    const auto check = [&](uint64_t /*fleet*/, const wire::LineageTip& newest) {
+      for (const SnapshotPtr& stored : {store().newest(), second}) {
+        if (!stored || !Replaces(stored->state(), newest)) continue;
+        EXPECT_TRUE(std::ranges::includes(CapsIn(stored), acknowledged_));
+        ++confirmed;
+      }
+    };
+    for (const NodeId asked : coordinators_) {
+      engine().Call(asked,
+                    [=, this](Time now) { client_of[run_.fleet().role(asked)]->on_doubt(now, check); });
+    }
+    RunFor(2s);
   }
-  EXPECT_EQ(first_behind, IdOf(store().newest()));
-  EXPECT_NE(second_behind, IdOf(second));
-}
-
-TEST_P(TwoStores, AStrayCoordinatorDoesNotMarkAnotherFleetsStore) {
-  wire::State other = store().newest()->state();
-  other.set_fleet(other.fleet() + 1);
-  second = Snapshot::Make(other).value();
-  SetCaps(3);
-  Restart({coordinators_[0]});
-  RunFor(5s);
-  EXPECT_EQ(second_behind, std::nullopt);
+  EXPECT_GE(confirmed, coordinators_.size());
+  EXPECT_FALSE(std::ranges::includes(CapsIn(store().newest()), acknowledged_));
 }
 
 // As after a copy of etcd's folders. Whatever is acknowledged stays in a store until an operator has chosen.

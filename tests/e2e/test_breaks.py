@@ -8,7 +8,6 @@ import pytest
 
 from by_hand import ByHand
 from harness import ROOT, TARIFF, wait_for
-from known_bug import known_bug, promise
 
 POLICY = ROOT / "tests/net/policy.toml"
 
@@ -71,7 +70,7 @@ def behind(control, gone_back):
 
 def test_no_backup_is_taken_of_a_store_that_is_behind(behind):
     wait_for(lambda: "a backup would lack" in behind.run("store", "backup", behind.folder / "b.db").stderr)
-    assert behind.run("store", "backup", behind.folder / "b.db", "--as", "nobody").returncode == 2
+    assert not (behind.folder / "b.db").exists()
 
 
 def test_nor_is_one_taken_without_an_operators_key(behind):
@@ -88,26 +87,48 @@ def test_nor_is_one_taken_without_an_operators_key(behind):
     wait_for(lambda: behind.run("store", "backup", file).returncode == 0, "the refill")
 
 
-@known_bug("to the store, an old disk looks like its own")
 def test_nor_before_any_coordinator_has_seen_the_store(gone_back):
     file = gone_back.folder / "b.db"
     wait_for(lambda: "a backup would lack" in gone_back.run("store", "backup", file).stderr or file.exists())
-    promise(not file.exists(), "it lacks the cut")
+    assert not file.exists(), "it lacks the cut"
 
 
-@known_bug("the mark ends with the next version")
-def test_nor_after_a_coordinator_without_the_change_has_written_on(behind):
-    file = behind.folder / "b.db"
-    (behind.certs / "operator.key").rename(behind.folder / "operator.key")
-    wait_for(lambda: "a backup would lack" in behind.run("store", "backup", file).stderr)
-    (behind.folder / "operator.key").rename(behind.certs / "operator.key")
-    behind.stop("coordinator")
-    behind.start_coordinator()
-    behind.tariff("price", "set", 0.02, "--timeout", 60)
-    has_cut = "fleet_budget = 0.5" in behind.tariff("policy", "show")
-    file.unlink(missing_ok=True)
-    wait_for(lambda: "a backup would lack" in behind.run("store", "backup", file).stderr or file.exists())
-    promise(has_cut or not file.exists(), "it lacks the cut")
+def test_nor_after_a_coordinator_without_the_change_has_written_on(tmp_path):
+    """Two of three coordinators have saved a cut. The third, which missed it, meets the store's old disk alone."""
+    with closing(ByHand(tmp_path)) as fleet:
+        addresses = [f"{fleet.ip}:{7420 + number}" for number in range(3)]
+
+        def start(*numbers):
+            for number in numbers:
+                peers = ",".join(address for address in addresses if address != addresses[number])
+                place = ["--name", f"c{number}", "--region", "local", "--listen", addresses[number], "--peers", peers]
+                state = ["--store", fleet.store, "--data", tmp_path / f"c{number}", "--policy", POLICY]
+                fleet.start(f"c{number}", "coordinator", *place, *state)
+
+        fleet.coordinator = ",".join(addresses)
+        fleet.start_store("--new")
+        start(0, 1, 2)
+        fleet.tariff("budget", 0.8, "--timeout", 60)
+        fleet.stop("store", "c2")
+        shutil.copytree(tmp_path / "store", tmp_path / "old", ignore=shutil.ignore_patterns("*.sock"))
+        fleet.start_store()
+        fleet.tariff("budget", 0.5, "--timeout", 60)
+        fleet.stop("store", "c0", "c1")
+        shutil.rmtree(tmp_path / "store")
+        (tmp_path / "old").rename(tmp_path / "store")
+        fleet.start_store()
+        start(2)
+        fleet.run("price", "set", 0.02, "--timeout", 5)
+        file = tmp_path / "b.db"
+        assert fleet.run("store", "backup", file).returncode == 4 and not file.exists()
+        start(0, 1)
+        wait_for(lambda: fleet.run("store", "backup", file).returncode == 0, "the refill")
+        fleet.stop("c0", "c1", "c2")
+        for number in range(3):
+            shutil.rmtree(tmp_path / f"c{number}")
+        restore(fleet, file)
+        start(0, 1, 2)
+        assert "fleet_budget = 0.5" in fleet.tariff("policy", "show", "--timeout", 60)
 
 
 def test_a_rollback_after_a_restore_undoes_the_last_change(control):

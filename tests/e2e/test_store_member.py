@@ -136,7 +136,7 @@ def test_a_member_serves_on_whatever_is_put_in_place_of_its_certificate(fleet, f
     (fleet.certs / "store.crt").write_text(text.get(fault, (new / "store.crt").read_text()), "utf-8")
     time.sleep(3)
     fleet.tariff("store", "status")
-    fleet.tariff("store", "backup", fleet.folder / "backup")
+    fleet.tariff("store", "backup", fleet.folder / "backup", "--accept-loss")
 
 
 def test_flags_outrank_the_environment(fleet):
@@ -144,7 +144,7 @@ def test_flags_outrank_the_environment(fleet):
     fleet.await_log("store", "ready\n")
     real, fleet.store, fleet.coordinator = fleet.store, f"{fleet.ip}:7440", "no address"
     fleet.tariff("store", "status", "--members", real)
-    fleet.tariff("store", "backup", fleet.folder / "backup", "--members", real)
+    fleet.tariff("store", "backup", fleet.folder / "backup", "--members", real, "--accept-loss")
 
 
 def test_a_member_outlives_a_hangup(fleet):

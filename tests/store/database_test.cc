@@ -88,7 +88,7 @@ TEST(Database, NoDamagePassesTheCheckUnlessAllIsStillThere) {
   members.KillAll();
   members.StartAll();
   ASSERT_TRUE(Eventually([&] { return members.AllVoting(); }));
-  ASSERT_TRUE(Backup(members.access(), members.folder() / "backup").ok());
+  ASSERT_TRUE(BackUpAlone(members.access(), members.folder() / "backup").ok());
   const std::string bytes = ReadFile(members.folder() / "backup").value();
   const Keyspace sound = ReadKeyspace(bytes);
   ASSERT_EQ(TakeStock(sound).harm(), Holdings::NONE);
@@ -253,10 +253,10 @@ TEST(Database, ADamagedLeaderMisleadsNoReaderBackupOrLearnerAndIsReplaced) {
   EXPECT_TRUE(Everything(members.access()) == everything);
 
   const fs::path file = members.folder() / "backup";
-  EXPECT_THAT(Backup(members.Only(leader), file).status().ToString(), HasSubstr("is damaged"));
+  EXPECT_THAT(BackUpAlone(members.Only(leader), file).status().ToString(), HasSubstr("is damaged"));
   StoreAccess leader_first = members.access();
   std::swap(leader_first.members[0], leader_first.members[leader]);
-  ASSERT_TRUE(Backup(leader_first, file).ok());
+  ASSERT_TRUE(BackUpAlone(leader_first, file).ok());
   EXPECT_EQ(TakeStockOfFile(file).value().history_size(), kChanges);
 
   members.Start(follower);

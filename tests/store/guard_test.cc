@@ -173,7 +173,7 @@ void RebootBesideALostMember(Members& members, Client& client, uint64_t version)
   client.store().OnDoubt([version](Time, const Store::Assurance& assure) {
     wire::LineageTip tip;
     tip.set_version(version);
-    assure(tip);
+    assure(/*fleet=*/0, tip);
   });
 }
 

@@ -30,6 +30,11 @@ std::string Noise(size_t size);
 // Flips a bit in place, wherever the file has `mark`.
 void Garble(const std::filesystem::path& file, const std::string& mark);
 
+// A backup of a store that has no coordinators.
+inline absl::StatusOr<Version> BackUpAlone(const StoreAccess& access, const std::filesystem::path& file) {
+  return Backup(access, file, /*accept_loss=*/true);
+}
+
 // The store's calls, made blocking.
 class Client {
  public:

@@ -5,6 +5,7 @@
 #include <thread>
 #include "store/harness.h"
 #include "tariff/disk/files.h"
+#include "tariff/policy/lineage.h"
 #include "tariff/store/guard/holdings.h"
 #include "tariff/store/schema.h"
 
@@ -28,7 +29,7 @@ TEST(Restore, WaitsForAMemberThatHasYetToListen) {
   members.Create();
   const auto file = members.folder() / "backup";
   Client(members.access()).Append("saved");
-  ASSERT_TRUE(Backup(members.access(), file).ok());
+  ASSERT_TRUE(BackUpAlone(members.access(), file).ok());
   members.KillAll(Members::kEmpty);
   std::jthread restore([&] { EXPECT_EQ(Restore(members.access(), file, {}).status(), absl::OkStatus()); });
   std::this_thread::sleep_for(std::chrono::milliseconds(300));
@@ -40,7 +41,7 @@ TEST(Restore, VersionsRiseAboveAllThatFollowedTheBackup) {
   members.Create();
   const auto file = members.folder() / "backup";
   Client(members.access()).Append("saved");
-  ASSERT_EQ(Backup(members.access(), file).value(), Version{1});
+  ASSERT_EQ(BackUpAlone(members.access(), file).value(), Version{1});
   EXPECT_THAT(Why(Restore(members.access(), file, {})), HasSubstr("holds data"));
 
   for (int time = 0; time < 2; ++time) {
@@ -61,7 +62,7 @@ TEST(Restore, LandsAboveARefillThatFollowedAnEarlierRestore) {
   members.Create();
   const auto file = members.folder() / "backup";
   Client(members.access()).Append("saved");
-  ASSERT_TRUE(Backup(members.access(), file).ok());
+  ASSERT_TRUE(BackUpAlone(members.access(), file).ok());
   StartEmpty(members);
   const Version refilled{Number(Restore(members.access(), file, {}).value()) + (1 << 20)};
   std::this_thread::sleep_for(std::chrono::seconds(1));
@@ -75,7 +76,7 @@ TEST(Restore, FailsIfTheMembersMakeAnEmptyStoreInstead) {
   members.Create();
   const auto file = members.folder() / "backup";
   Client(members.access()).Append("saved");
-  ASSERT_TRUE(Backup(members.access(), file).ok());
+  ASSERT_TRUE(BackUpAlone(members.access(), file).ok());
   const auto start_first = [&](const Command& flags) {
     members.KillAll(Members::kEmpty);
     members.Start(0, flags);
@@ -96,7 +97,7 @@ TEST(Restore, RefusesADamagedFile) {
   Members members(1);
   members.Create();
   const auto file = members.folder() / "backup";
-  ASSERT_TRUE(Backup(members.access(), file).ok());
+  ASSERT_TRUE(BackUpAlone(members.access(), file).ok());
   std::fstream(file).seekp(100).put('x');
   EXPECT_THAT(Why(Restore(members.access(), file, {})), HasSubstr("is damaged"));
   EXPECT_THAT(Why(Restore(members.access(), members.folder() / "absent", {})), HasSubstr("cannot read"));
@@ -174,12 +175,12 @@ TEST(Backup, NeverReplacesOneOfALaterVersion) {
   const auto file = members.folder() / "backup";
   for (const char* mark : {"first", "second"}) {
     Client(members.access()).Append(mark);
-    ASSERT_TRUE(Backup(members.access(), file).ok());
+    ASSERT_TRUE(BackUpAlone(members.access(), file).ok());
   }
   const std::string saved = ReadFile(file).value();
   members.KillAll(Members::kEmpty);
   members.Create();
-  EXPECT_THAT(Why(Backup(members.access(), file)), HasSubstr("holds version 2, and the store only 0"));
+  EXPECT_THAT(Why(BackUpAlone(members.access(), file)), HasSubstr("holds version 2, and the store only 0"));
   EXPECT_EQ(ReadFile(file).value(), saved);
 }
 
@@ -188,12 +189,12 @@ TEST(Backup, NeverReplacesAFileThatItCannotRead) {
   members.Create();
   const auto file = members.folder() / "backup";
   ASSERT_TRUE(WriteFile(file, "what is left of the only backup").ok());
-  EXPECT_THAT(Why(Backup(members.access(), file)), HasSubstr("is damaged, or is not a backup"));
+  EXPECT_THAT(Why(BackUpAlone(members.access(), file)), HasSubstr("is damaged, or is not a backup"));
   // Permissions would not stop root.
   std::filesystem::resize_file(file, uint64_t{513} << 20);
-  EXPECT_THAT(Why(Backup(members.access(), file)), HasSubstr("cannot be read"));
+  EXPECT_THAT(Why(BackUpAlone(members.access(), file)), HasSubstr("cannot be read"));
   std::filesystem::resize_file(file, 0);
-  EXPECT_TRUE(Backup(members.access(), file).ok());
+  EXPECT_TRUE(BackUpAlone(members.access(), file).ok());
 }
 
 TEST(Backup, NeverReplacesOneWithAChangeThatTheStoreHasCountedPast) {
@@ -205,26 +206,65 @@ TEST(Backup, NeverReplacesOneWithAChangeThatTheStoreHasCountedPast) {
     state.mutable_lineage()->add_runs(number);
     state.mutable_lineage()->add_run_versions(number);
     EXPECT_TRUE(Client(members.access()).Swap(0, Snapshot::Make(state).value()).ok());
-    return Backup(members.access(), file);
+    return BackUpAlone(members.access(), file);
   };
   ASSERT_TRUE(back_up(5).ok());
   members.KillAll(Members::kEmpty);
   EXPECT_THAT(Why(back_up(9)), HasSubstr("a change that the store has lost"));
 }
 
+// Has the client speak for coordinators that hold `state`.
+void Countersign(Client& client, const wire::State& state) {
+  client.store().OnDoubt(
+      [state](Time, const Store::Assurance& assure) { assure(state.fleet(), TipOf(state)); });
+}
+
 TEST(Backup, FailsWhileTheStoreIsKnownToLackAVersion) {
   Members members(1);
   members.Create();
   const auto file = members.folder() / "backup";
-  EXPECT_EQ(Backup(members.access(), file, Version{1}).status(), BehindError());
   wire::State state = MakeVersion(1)->state();
+  Client coordinator(members.access());
+  Countersign(coordinator, state);
+  EXPECT_THAT(Why(Backup(members.access(), file)), HasSubstr("the store has lost versions"));
   wire::LineageTip& lost = (*state.mutable_lost_versions())["east/gen2/0"];
   lost.set_run(7);
   lost.set_change(2);
   ASSERT_TRUE(Client(members.access()).Swap(0, Snapshot::Make(state).value()).ok());
-  EXPECT_EQ(Backup(members.access(), file).status(), BehindError());
+  EXPECT_THAT(Why(Backup(members.access(), file)), HasSubstr("the store has lost versions"));
   EXPECT_FALSE(std::filesystem::exists(file));
-  EXPECT_TRUE(Backup(members.access(), file, {}, /*accept_loss=*/true).ok());
+  EXPECT_TRUE(Backup(members.access(), file, /*accept_loss=*/true).ok());
+}
+
+TEST(Backup, NeedsTheCoordinatorsWordEachTime) {
+  Members members(3);
+  members.Create();
+  const auto file = members.folder() / "backup";
+  std::optional<Client> coordinator(members.access());
+  coordinator->Append("kept");
+  Countersign(*coordinator, coordinator->Newest()->state());
+  members.Kill(0);
+  EXPECT_EQ(coordinator->Newest()->version(), Version{1});
+  EXPECT_EQ(Backup(members.access(), file).value(), Version{1});
+  coordinator.reset();
+  EXPECT_THAT(Why(Backup(members.access(), file)), HasSubstr("no majority of coordinators answered"));
+}
+
+TEST(Backup, ManyAtOnceAreConfirmedBesideAStrayCoordinator) {
+  Members members(1);
+  members.Create();
+  Client coordinator(members.access());
+  coordinator.Append("kept");
+  wire::State state = coordinator.Newest()->state();
+  Countersign(coordinator, state);
+  Client stray(members.access());
+  stray.Newest();
+  state.set_fleet(state.fleet() + 1);
+  Countersign(stray, state);
+  std::vector<std::future<absl::StatusOr<Version>>> backups;
+  for (const char* name : {"a", "b", "c", "d", "e", "f"})
+    backups.push_back(std::async([&, name] { return Backup(members.access(), members.folder() / name); }));
+  for (auto& backup : backups) EXPECT_EQ(Why(backup.get()), "OK");
 }
 
 TEST(Restore, OfTwoAtOnceOnlyOneSucceeds) {
@@ -232,7 +272,7 @@ TEST(Restore, OfTwoAtOnceOnlyOneSucceeds) {
   members.Create();
   for (const char* name : {"first", "second"}) {
     Client(members.access()).Append(name);
-    ASSERT_TRUE(Backup(members.access(), members.folder() / name).ok());
+    ASSERT_TRUE(BackUpAlone(members.access(), members.folder() / name).ok());
   }
   StartEmpty(members);
   const auto restore = [&](const char* name) {
@@ -355,10 +395,10 @@ TEST_F(FullDisk, LeavesTheOnlyCopyAndAnEarlierBackupReadable) {
   CreateOnSmallDisk(members, 0);
   Client client(members.access());
   client.Append("saved");
-  ASSERT_TRUE(Backup(members.access(), disk_ / "backup").ok());
+  ASSERT_TRUE(BackUpAlone(members.access(), disk_ / "backup").ok());
   const std::string backup = ReadFile(disk_ / "backup").value();
   Fill();
-  EXPECT_THAT(Why(Backup(members.access(), disk_ / "backup")), HasSubstr("No space left"));
+  EXPECT_THAT(Why(BackUpAlone(members.access(), disk_ / "backup")), HasSubstr("No space left"));
   EXPECT_EQ(ReadFile(disk_ / "backup").value(), backup);
 
   uint64_t acknowledged = 1;

@@ -25,7 +25,7 @@ class OwnBuckets : public testing::Test {
     members_.Create();
     Client client(members_.access());
     for (int change = 1; change <= kChanges; ++change) client.Append(absl::StrCat(change, Noise(1500)));
-    ASSERT_TRUE(Backup(members_.access(), file_).ok());
+    ASSERT_TRUE(BackUpAlone(members_.access(), file_).ok());
     sound_ = ReadFile(file_).value();
     sound_.resize(sound_.size() - SHA256_DIGEST_LENGTH);
   }

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kStall = FromMillis(700);
 // At a start, the store has this long to say which fleet this is, before a colleague may.
 constexpr Duration kStoreFirst = FromMillis(500);
+constexpr size_t kMostDoubts = 32;
 
 wire::Hello HelloOf(const CoordinatorConfig& config) {
   wire::Hello hello;
@@ -43,15 +44,17 @@ MeshCoordinator::MeshCoordinator(CoordinatorConfig config, Network& network, Sto
       rolls_(*this, quorum_, Random::Mix(ProcessSeed(network.notary(), config_.seed))),
       leasing_(*this, quorum_, tenure_, rolls_, post_, reports_) {
   store.OnDoubt([this](Time now, Store::Assurance assurance) {
-    assurance_ = std::move(assurance);
-    doubted_at_ = now;
+    if (doubts_.size() == kMostDoubts) doubts_.pop_front();
+    doubts_.emplace_back(now, std::move(assurance));
     quorum_.PollForItself(now);
   });
 }
 
 void MeshCoordinator::AssureStore() {
-  if (assurance_ && quorum_.current_at() >= doubted_at_ && !refill_.AwaitsChoice())
-    std::exchange(assurance_, nullptr)(tip());
+  while (!doubts_.empty() && quorum_.current_at() >= doubts_.front().first && !refill_.AwaitsChoice()) {
+    doubts_.front().second(snapshot()->state().fleet(), tip());
+    doubts_.pop_front();
+  }
 }
 
 // Each of two colleagues dials the other. They speak over the link that the first by name has dialled.

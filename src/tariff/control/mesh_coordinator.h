@@ -234,9 +234,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   wire::CellReport parsed_;  // kept for its memory
   // What its folder held at the start, until it has a version.
   SnapshotPtr in_folder_;
-  // The store's last question, until a poll that began after it has ended.
-  Store::Assurance assurance_;
-  Time doubted_at_;
+  // The store's questions and when each came, until a poll that began after it has ended.
+  std::deque<std::pair<Time, Store::Assurance>> doubts_;
   // A colleague's state, until it may be adopted.
   SnapshotPtr offered_;
   // What it had released when it was last stopped, until the store and its colleagues have had time to speak.

@@ -137,13 +137,7 @@ void StoreLink::StartRead(Time now) {
       answered_at_ = at;
       found_ = IdOf(*read);
       if (*read && IsFalseStart(**read)) read = SnapshotPtr();
-      if (absl::Status usable = Vet(at, *read); !usable.ok()) {
-        // As in a move. That colleagues use another store is not enough: their flags may be wrong, and the
-        // mark would outlast that.
-        if (found_.number < known && (!*read || (*read)->state().fleet() == known_->state().fleet()))
-          store_.MarkAsBehind(found_);
-        read = usable;
-      }
+      if (absl::Status usable = Vet(at, *read); !usable.ok()) read = usable;
     }
     if (read.ok()) OnRead(at, *read, known, rivals);
     for (const Reader& reader : readers) reader(at, read);
@@ -167,7 +161,6 @@ void StoreLink::OnRead(Time now, const SnapshotPtr& stored, Version known,
   matched_ = !lacks_known && !lacks_only_rival_;
   behind_ = matched_ ? std::nullopt : std::optional(found_.number);
   behind_since_ = behind_ ? std::min(behind_since_, now) : kNever;
-  if (behind_ && !BareRestore()) store_.MarkAsBehind(found_);
   if (stored && !conflicts) HandOver(now, stored);
   if (matched_ && stored->version() == disowned_) Renew(*stored, stored->state().fleet());
 }

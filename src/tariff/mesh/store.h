@@ -46,10 +46,6 @@ class Store {
   // If `next` is the first to hold its operator's change, the same write adds it to the history.
   virtual void Swap(VersionId expected, SnapshotPtr next, Callback<absl::Status> done) = 0;
 
-  // Leaves word for backups that this version, or an empty store, lacks what the fleet may have. The word
-  // ends with the next version. It may not arrive, so it is repeated.
-  virtual void MarkAsBehind(VersionId /*found*/) {}
-
   // Up to `limit` versions that operators made, newest first, from `at_most` down. Linearizable.
   virtual void History(Version at_most, int limit,
                        Callback<absl::StatusOr<std::vector<SnapshotPtr>>> done) = 0;
@@ -67,9 +63,10 @@ class Store {
   // Reports newer versions from now on, through any failure. It may skip some, and never goes back.
   virtual void Watch(Callback<SnapshotPtr> on_version) = 0;
 
-  // A store without a quorum may be able to go on, if it is told what it must not lose. It then asks, again
-  // and again. The answer must be as new as any version that was released before the question.
-  using Assurance = std::function<void(const wire::LineageTip&)>;
+  // Asks what the store must hold: for a backup, or because it has no quorum and may be able to go on. The
+  // answer must be as new as any version that was released before the question. A question that gets no
+  // answer is asked again.
+  using Assurance = std::function<void(uint64_t fleet, const wire::LineageTip& newest)>;
   virtual void OnDoubt(const Callback<Assurance>& /*ask*/) {}
 
   // Learned models lie beside the versions, so that none rides in them. Each product numbers its own. This

@@ -10,6 +10,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/net/loop.h"
 #include "tariff/net/metrics.h"
+#include "tariff/store/backup_challenge.h"
 #include "tariff/store/checksum.h"
 #include "tariff/store/guard_api.h"
 #include "tariff/store/history_reader.h"
@@ -22,6 +23,7 @@ namespace store {
 namespace {
 
 constexpr int kMaxCalls = 256;
+constexpr Duration kEchoesEnd = FromMillis(250);
 constexpr Duration kEndPeriod = std::chrono::seconds(10);
 
 Version VersionOf(const SnapshotPtr& snapshot) { return snapshot ? snapshot->version() : Version{}; }
@@ -34,7 +36,9 @@ class EtcdStore final : public MeteredStore {
         ends_(members_.size()),
         client_ends_(members_.size()),
         post_(std::move(post)),
-        pool_(access, [this](const std::string& bytes) { OnState(bytes); }) {
+        pool_(
+            access, [this](const std::string& bytes) { OnState(bytes); },
+            [this](uint64_t nonce) { OnChallenge(nonce); }) {
     thread_ = std::thread([this] { Run(); });
   }
 
@@ -71,15 +75,6 @@ class EtcdStore final : public MeteredStore {
 
   void Swap(VersionId expected, SnapshotPtr next, Callback<absl::Status> done) override {
     Call(std::move(done), [this, expected, next](const auto& finish) { Write(expected, next, finish); });
-  }
-
-  // Only a guarded store has backups of ours.
-  void MarkAsBehind(VersionId found) override {
-    Enqueue([this, found] {
-      if (pool_.guarded())
-        pool_.Ask(
-            kTxn, WriteBehind(found), [](const auto&) {}, MemberPool::kPeriodic);
-    });
   }
 
   void History(Version at_most, int limit, Callback<absl::StatusOr<std::vector<SnapshotPtr>>> done) override {
@@ -186,10 +181,25 @@ class EtcdStore final : public MeteredStore {
       if (pool_.Serves(member)) return;
     }
     rescue_.Look(Now(), [this](const PairRescue::Reports& pair) {
-      Reply(on_doubt_, Assurance([this, pair](const wire::LineageTip& newest) {
+      Reply(on_doubt_, Assurance([this, pair](uint64_t /*fleet*/, const wire::LineageTip& newest) {
               Enqueue([this, pair, newest] { rescue_.Order(pair, newest); });
             }));
     });
+  }
+
+  void OnChallenge(uint64_t nonce) {
+    // Each member shows it.
+    if (!on_doubt_ || (nonce == last_nonce_ && Now() < challenged_at_ + kEchoesEnd)) return;
+    last_nonce_ = nonce;
+    challenged_at_ = Now();
+    Reply(on_doubt_, Assurance([this, nonce](uint64_t fleet, const wire::LineageTip& newest) {
+            Enqueue([this, fleet, write = WriteCountersignature(nonce, {fleet, newest})] {
+              // A stray coordinator must not fail another fleet's backups.
+              if (newest_ && newest_->state().fleet() != fleet) return;
+              pool_.Ask(
+                  kTxn, write, [](const auto& /*response*/) {}, MemberPool::kPeriodic);
+            });
+          }));
   }
 
   // Members have no metrics of their own.
@@ -299,6 +309,8 @@ class EtcdStore final : public MeteredStore {
   MemberPool pool_;
   HistoryReader history_{pool_};
   Callback<Assurance> on_doubt_;
+  uint64_t last_nonce_ = 0;
+  Time challenged_at_ = kLongAgo;
   PairRescue rescue_{pool_.rpc(), members_};
   std::thread thread_;
 };

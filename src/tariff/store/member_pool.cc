@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "tariff/store/backup_challenge.h"
 #include "tariff/store/schema.h"
 
 namespace tariff::store {
@@ -26,8 +27,13 @@ Time NextProbe(Time probed_at, Time troubled_at) {
   return probed_at + std::clamp((probed_at - troubled_at) / 2, kEagerProbes, kCalmProbes);
 }
 
-MemberPool::MemberPool(const StoreAccess& access, std::function<void(const std::string&)> on_state)
-    : on_state_(std::move(on_state)), prefix_(access.prefix), serves_(access.members.size()), rpc_(access) {
+MemberPool::MemberPool(const StoreAccess& access, std::function<void(const std::string&)> on_state,
+                       std::function<void(uint64_t)> on_challenge)
+    : on_state_(std::move(on_state)),
+      on_challenge_(std::move(on_challenge)),
+      prefix_(access.prefix),
+      serves_(access.members.size()),
+      rpc_(access) {
   for (const std::string& member : access.members) members_.push_back({.url = UrlOf(member, Port::kClient)});
 }
 
@@ -115,7 +121,8 @@ void MemberPool::Probe(Member& member) {
 // A watch starts from the present and is followed by a read, so no compaction can leave a gap.
 void MemberPool::Watch(Member& member) {
   etcd::WatchRequest request;
-  request.mutable_create()->set_key(kStateKey);
+  request.mutable_create()->set_key(kChallengeKey);
+  request.mutable_create()->set_range_end(kStateKey + std::string(1, '\0'));
   request.mutable_create()->set_progress_notify(true);
   member.watch_at = kNever;
   rpc_.Start({member.url, kWatch.path, request.SerializeAsString(), kWatchSilence, /*require_leader=*/true,
@@ -168,7 +175,15 @@ absl::Status MemberPool::OnWatchMessage(Member& member, const std::string& bytes
   etcd::WatchResponse response;
   if (absl::Status parsed = Rpc::Parse(bytes, response); !parsed.ok()) return parsed;
   if (response.canceled()) return absl::CancelledError("the watch fell behind a compaction");
-  if (!response.events().empty()) on_state_(response.events().rbegin()->kv().value());
+  const std::string* state = nullptr;
+  for (const auto& event : response.events()) {
+    if (event.kv().key() == kStateKey) {
+      state = &event.kv().value();
+    } else if (const std::optional<uint64_t> nonce = NonceIn(event.kv().value())) {
+      on_challenge_(*nonce);
+    }
+  }
+  if (state != nullptr) on_state_(*state);
   if (response.created()) {
     OnServing(member);
     ReadFrom(member);

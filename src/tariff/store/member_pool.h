@@ -25,8 +25,10 @@ class MemberPool {
   // one, which would only get slower.
   enum Urgency { kAwaited, kPeriodic, kHeavy = kPeriodic };
 
-  // Gives `on_state` each committed state that any member shows, in no order and many times over.
-  MemberPool(const StoreAccess& access, std::function<void(const std::string&)> on_state);
+  // Gives `on_state` each committed state that any member shows, in no order and many times over. Gives
+  // `on_challenge` the nonces of backups in the same way, but may miss some.
+  MemberPool(const StoreAccess& access, std::function<void(const std::string&)> on_state,
+             std::function<void(uint64_t)> on_challenge);
 
   // Asks the member that is quickest, and another whenever the answer is slow or an error. The request
   // must be safe to repeat. The first answer that passes `check` wins. Only members that serve are asked, so
@@ -111,6 +113,7 @@ class MemberPool {
   absl::Status OnWatchMessage(Member& member, const std::string& bytes);
 
   std::function<void(const std::string&)> on_state_;
+  std::function<void(uint64_t)> on_challenge_;
   KeyPrefix prefix_;
   std::vector<Member> members_;
   std::vector<std::atomic<bool>> serves_;

@@ -14,7 +14,6 @@ namespace tariff::store {
 namespace {
 
 constexpr const char* kAbsentKey = "tariff/1/absent";
-constexpr const char* kBehindKey = "tariff/1/behind";
 constexpr std::string_view kProductPrefix = "tariff/1/product/";
 // A write's last copy is answered within seconds, long before this many more versions are made.
 constexpr uint64_t kReceipts = 1024;
@@ -299,18 +298,6 @@ absl::Status OutcomeIn(const etcd::TxnResponse& response, Version expected, Vers
   if (stored < expected) return absl::FailedPreconditionError(where);
   if (VersionIn(receipt) > next) return absl::UnknownError(where + ", and no longer knows who came first");
   return absl::AbortedError(where);
-}
-
-etcd::TxnRequest WriteBehind(VersionId found) {
-  const std::string value = Receipt(found.number, found.mark);
-  etcd::TxnRequest txn = WriteValue(kBehindKey, value);
-  txn.mutable_success()->Swap(txn.mutable_failure());
-  Require(txn, kBehindKey, Compare::EQUAL, value);
-  return txn;
-}
-
-bool IsMarkedAsBehind(VersionId newest, const std::map<std::string, std::string>& values) {
-  return WouldSucceed(WriteBehind(newest), values);
 }
 
 etcd::RangeRequest ListModels(const std::string& product) {

@@ -12,7 +12,8 @@
 //   tariff/1/state         the newest version, with its mark in front
 //   tariff/1/history/N     each version that an operator made
 //   tariff/1/receipt/SLOT  the number of a recent version, and its writer's token
-//   tariff/1/behind        the number and mark of the last version that a coordinator found behind the fleet
+//   tariff/1/request       a backup's question to the coordinators; see backup_challenge.h
+//   tariff/1/answer/SLOT   an answer to that
 //   tariff/1/model/N       each of the latest learned models of the product `default`
 //   tariff/1/product/NAME/model/N    those of any other
 namespace tariff::store {
@@ -84,11 +85,6 @@ bool WouldSucceed(const etcd::TxnRequest& write, const std::map<std::string, std
 absl::Status CheckOutcome(const etcd::TxnResponse& response);
 // Aborted if no copy was or will be written, and FailedPrecondition if the store has lost `expected`.
 absl::Status OutcomeIn(const etcd::TxnResponse& response, Version expected, Version next, uint64_t token);
-
-// It adds no revision if that is already said.
-etcd::TxnRequest WriteBehind(VersionId found);
-// Whether that is said of `newest`, in a database of these keys and values.
-bool IsMarkedAsBehind(VersionId newest, const std::map<std::string, std::string>& values);
 
 etcd::RangeRequest ListModels(const std::string& product);
 absl::Status CheckModels(const etcd::RangeResponse& response);

@@ -6,12 +6,14 @@
 #include <set>
 #include <thread>
 
+#include "absl/random/random.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "tariff/disk/files.h"
 #include "tariff/net/loop.h"
 #include "tariff/policy/lineage.h"
 #include "tariff/policy/succession.h"
+#include "tariff/store/backup_challenge.h"
 #include "tariff/store/guard/desk.h"
 #include "tariff/store/guard/seed.h"
 #include "tariff/store/schema.h"
@@ -22,6 +24,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPatience = 60s;
+// Long enough for coordinators that have just restarted to catch up.
+constexpr std::chrono::seconds kAwaitCoordinators = 8s;
+constexpr Duration kChallengePeriod = 500ms;
 // With room for the rest of the order.
 constexpr size_t kMaxBackupBytes = kMaxDatabaseBytes - 1024;
 
@@ -51,13 +56,46 @@ absl::StatusOr<std::pair<std::string, Holdings>> FetchBackup(Rpc& rpc, const std
   return std::pair(*std::move(database), holdings);
 }
 
-// The store itself cannot tell that it has gone back, so this goes by what coordinators have left in it.
-bool IsKnownToBeBehind(const std::string& database) {
+absl::StatusOr<Countersignature> AskCoordinators(Rpc& rpc, const std::vector<std::string>& members) {
+  absl::BitGen random;
+  const auto nonce = absl::Uniform<uint64_t>(random);
+  size_t member = 0;
+  Time asked_at = kLongAgo;
+  absl::Status written;
+  for (const Time limit = Now() + kAwaitCoordinators; Now() < limit; std::this_thread::sleep_for(20ms)) {
+    const std::string url = UrlOf(members[member % members.size()], Port::kClient);
+    if (Now() >= asked_at + kChallengePeriod) {
+      asked_at = Now();
+      written = rpc.Await(url, kTxn, WriteChallenge(nonce), 1s).status();
+    }
+    const absl::StatusOr<etcd::RangeResponse> read =
+        written.ok() ? rpc.Await(url, kRange, ReadCountersignature(nonce), 1s) : written;
+    if (!read.ok()) {
+      ++member;
+      asked_at = kLongAgo;
+    } else if (std::optional<Countersignature> answer = CountersignatureIn(*read, nonce)) {
+      return *std::move(answer);
+    }
+  }
+  return absl::UnavailableError(absl::StrCat(
+      written.ok()
+          ? absl::StrCat("no majority of coordinators answered within ", kAwaitCoordinators.count(), " s")
+          : absl::StrCat("the coordinators could not be asked (", written.message(), ")"),
+      ", so the store may have lost changes, which a backup would lack; `tariff status` says why, and "
+      "--accept-loss saves what the store has"));
+}
+
+absl::Status CheckHasEveryChange(const std::string& database, const Countersignature& fleet) {
   Keyspace keys = ReadKeyspace(database);
-  const wire::State newest = OutlineOf(keys.values[kStateKey]).value_or(wire::State());
-  return IsMarkedAsBehind({Version{newest.version()}, newest.mark()}, keys.values) ||
-         std::ranges::any_of(newest.lost_versions(),
-                             [&](const auto& lost) { return AwaitsRestore(newest, lost.first); });
+  const wire::State stored = OutlineOf(keys.values[kStateKey]).value_or(wire::State());
+  // The store lists the nodes that hold a change which no coordinator has.
+  const auto is_lost = [&](const auto& lost) { return AwaitsRestore(stored, lost.first); };
+  if (stored.fleet() == fleet.fleet && stored.version() >= fleet.newest.version() &&
+      Replaces(stored, fleet.newest) && std::ranges::none_of(stored.lost_versions(), is_lost))
+    return absl::OkStatus();
+  return absl::UnavailableError(
+      "the store has lost versions, which a backup would lack; `tariff status` says what that waits for, and "
+      "--accept-loss saves what the store has");
 }
 
 // The file may be the last copy of what the store has lost.
@@ -143,16 +181,12 @@ absl::StatusOr<std::vector<MemberStatus>> ReadStatus(const StoreAccess& access) 
   return members;
 }
 
-absl::Status BehindError() {
-  return absl::UnavailableError(
-      "the store has lost versions or awaits its first, which a backup would lack; `tariff status` says "
-      "what that waits for, and --accept-loss saves what the store has");
-}
-
-absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem::path& file, Version least,
+absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem::path& file,
                                bool accept_loss) {
   if (absl::Status valid = Validate(access); !valid.ok()) return valid;
   Rpc rpc(access);
+  const absl::StatusOr<Countersignature> fleet =
+      accept_loss ? Countersignature() : AskCoordinators(rpc, access.members);
   absl::Status failure;
   for (const std::string& member : access.members) {
     const auto fetched = FetchBackup(rpc, UrlOf(member, Port::kClient));
@@ -162,8 +196,7 @@ absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem:
     }
     const auto& [database, holdings] = *fetched;
     absl::Status written = CheckReplaces(database, file);
-    if (!accept_loss && (Version{holdings.version()} < least || IsKnownToBeBehind(database)))
-      written.Update(BehindError());
+    if (!accept_loss) written.Update(fleet.ok() ? CheckHasEveryChange(database, *fleet) : fleet.status());
     if (written.ok()) written = WriteDurably(file, database);
     return written.ok() ? absl::StatusOr<Version>(Version{holdings.version()}) : written;
   }

@@ -17,12 +17,12 @@ struct MemberStatus {
 
 absl::StatusOr<std::vector<MemberStatus>> ReadStatus(const StoreAccess& access);
 
-// The file holds every version that the store acknowledged before the call, and the result is the newest in
-// it. It is checked whole, and replaces no backup of a later version or of another fleet. Unless
-// `accept_loss` is set, it fails if the store is below `least`, or coordinators have found it behind.
+// The file holds every change that was acknowledged before the call, and the result is the newest version in
+// it. It is checked whole, and replaces no backup of a later version or of another fleet. Only coordinators
+// can tell that the store has lost changes, so it fails unless a majority confirms that it has not. With
+// `accept_loss`, it saves what the store has.
 absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem::path& file,
-                               Version least = {}, bool accept_loss = false);
-absl::Status BehindError();
+                               bool accept_loss = false);
 
 // Every member must be running, on an empty disk. Returns the new version, which is over `above`.
 absl::StatusOr<Version> Restore(const StoreAccess& access, const std::filesystem::path& file, Version above);

@@ -94,16 +94,16 @@ def test_nor_before_any_coordinator_has_seen_the_store(gone_back):
 
 
 def test_nor_after_a_coordinator_without_the_change_has_written_on(tmp_path):
-    """Two of three coordinators have saved a cut. The third, which missed it, meets the store's old disk alone."""
+    """Two of three coordinators have saved a cut. The third meets the store's old disk alone."""
     with closing(ByHand(tmp_path)) as fleet:
         addresses = [f"{fleet.ip}:{7420 + number}" for number in range(3)]
 
         def start(*numbers):
             for number in numbers:
                 peers = ",".join(address for address in addresses if address != addresses[number])
-                place = ["--name", f"c{number}", "--region", "local", "--listen", addresses[number], "--peers", peers]
+                place = ["--name", f"c{number}", "--region", "local", "--listen", addresses[number]]
                 state = ["--store", fleet.store, "--data", tmp_path / f"c{number}", "--policy", POLICY]
-                fleet.start(f"c{number}", "coordinator", *place, *state)
+                fleet.start(f"c{number}", "coordinator", *place, "--peers", peers, *state)
 
         fleet.coordinator = ",".join(addresses)
         fleet.start_store("--new")

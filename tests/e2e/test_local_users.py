@@ -49,7 +49,8 @@ def start(fleet, role, *flags):
         "gateway": ["--region", "local", "--coordinators", fleet.coordinator],
         "proxy": ["--gateways", f"{fleet.ip}:7409"],
     }
-    fleet.start(role, role, *place[role], "--listen", f"{fleet.ip}:7400", "--http", f"{fleet.ip}:7480", *flags)
+    ports = ["--listen", f"{fleet.ip}:7400", "--http", f"{fleet.ip}:7480"]
+    fleet.start(role, role, *place[role], *ports, *flags)
     fleet.await_log(role, "serving gRPC")
     return fleet.ip, 7400
 
@@ -64,7 +65,8 @@ def test_a_local_user_without_a_key_is_not_served(fleet, role):
 
 
 def test_named_users_and_a_groups_members_are_served(fleet):
-    address = start(fleet, "gateway", "--local-users", UNLISTED, "--local-group", grp.getgrgid(NOBODY.pw_gid).gr_name)
+    group = grp.getgrgid(NOBODY.pw_gid).gr_name
+    address = start(fleet, "gateway", "--local-users", UNLISTED, "--local-group", group)
     for _ in range(2):
         served = [is_served(user, address) for user in (NOBODY.pw_uid, UNLISTED, DAEMON.pw_uid, UNLISTED + 1)]
         assert served == [True, True, False, False]

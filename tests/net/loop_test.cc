@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "net/harness.h"
+#include "tariff/net/core_time.h"
 #include "tariff/net/signal_watch.h"
 
 namespace tariff {
@@ -30,6 +31,30 @@ class LoopTest : public NetTest {
 
   std::list<Watch> descriptors_;
 };
+
+TEST_F(LoopTest, TimeInWhichItsThreadStoodStillIsNoWaitForACore) {
+  if (!CoreTime().Total()) GTEST_SKIP() << "the kernel keeps no schedstat";
+  std::optional<Duration> idle;
+  Timer timer(loop_, [&](Time began) {
+    loop_.BusyWithin(began, {});
+    std::this_thread::sleep_for(50ms);
+    const Time now = Now();
+    idle = now - began - loop_.BusyWithin(now, now - began);
+  });
+  timer.Set(Now());
+  ASSERT_TRUE(RunUntil([&] { return idle.has_value(); }));
+  EXPECT_GT(*idle, 40ms);
+}
+
+TEST(BusyHistory, CountsOnlyWhatFellWithinTheSpan) {
+  BusyHistory history;
+  const Time start(1000ms);
+  // Busy for 300 ms, and then idle for 20.
+  for (Duration at{}; at <= 320ms; at += 2ms) history.Add(start + at, std::min<Duration>(at, 300ms));
+  EXPECT_EQ(history.Within(start + 320ms, 20ms), 0ms);
+  EXPECT_EQ(history.Within(start + 320ms, 50ms), 30ms);
+  EXPECT_NEAR(Millis(history.Within(start + 320ms, 300ms)), 280, 30) << "beyond its oldest reading";
+}
 
 TEST_F(LoopTest, TimersFireInOrderAndNeverEarly) {
   std::vector<int> fired;

@@ -86,6 +86,27 @@ TEST_F(CpuTest, BusyProcessesShareACoreByTheirWeights) {
   EXPECT_NEAR(Heard(0) + Heard(1), 2000, 10);
 }
 
+TEST_F(CpuTest, AWaitCountsAsOneForACoreUnlessTheProcessStoodStill) {
+  Build(1, 100);
+  Duration core_wait{};
+  const auto ask = [&] {
+    engine_.Call(1, [&](Time now) { core_wait = engine_.machine(1).network().CoreWait(now, 50ms); });
+  };
+  ask();
+  engine_.RunUntil(1010ms);
+  engine_.Pause(1);
+  ask();
+  engine_.RunUntil(1060ms);
+  engine_.Resume(1);
+  engine_.RunUntil(1100ms);
+  EXPECT_LT(core_wait, 1ms);
+  // It runs for half of this time, and waits for the rest.
+  Swamp();
+  ask();
+  engine_.RunUntil(2s);
+  EXPECT_GT(core_wait, 49ms);
+}
+
 TEST_F(CpuTest, ASqueezeTakesCoresAwayUntilItEnds) {
   Build(4, 100);
   Swamp();

@@ -124,6 +124,7 @@ Cpu::Process::Burst Machine::Run(Instant now, CoreState core) {
   constexpr Duration kBurst{250};
   port_.Advance(now);
   runnable_ = loop_ && !Frozen() && loop_->Run(now + kBurst, core);
+  port_.SetRunnable(runnable_);
   Arm();
   return {port_.now(), runnable_};
 }
@@ -153,6 +154,7 @@ void Machine::Proceed() {
   if (loop_) {
     if (runnable_) return;
     runnable_ = loop_->NextTurn() <= now() || (loop_->busy_until() <= now() && loop_->NextWake() <= local);
+    port_.SetRunnable(runnable_);
     return runnable_ ? spec_.cpu->Wake(*this, now()) : Arm();
   }
   for (Input& input : std::exchange(waiting_, {})) Deliver(std::move(input));

@@ -10,6 +10,7 @@
 #include "lab/sim/packet.h"
 #include "lab/sim/paths.h"
 #include "tariff/economy/random.h"
+#include "tariff/net/busy_history.h"
 #include "tariff/net/turns.h"
 
 namespace tariff::lab::sim {
@@ -24,6 +25,13 @@ class Port {
     scheduler_.Push({at, id_, to, serial_++, std::move(packet)});
   }
   void Advance(Instant now) { now_ = now; }
+  // Whether the process has a core or waits for one, from now on.
+  void SetRunnable(bool runnable) {
+    busy_ = busy();
+    runnable_since_ = runnable ? now_ : kEndOfTime;
+  }
+  // How long that has been so, in all.
+  Duration busy() const { return busy_ + (now_ - std::min(now_, runnable_since_)); }
 
   MachineId id() const { return id_; }
   Instant now() const { return now_; }
@@ -36,6 +44,8 @@ class Port {
   const Paths& paths_;
   Random random_;
   Instant now_{0};
+  Duration busy_{};
+  Instant runnable_since_ = kEndOfTime;
   uint64_t serial_ = 0;
 };
 
@@ -53,6 +63,10 @@ class Tcp final : public Network {
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;
   void Close(LinkId link) override;
   float Loss(LinkId link) const override;
+  Duration CoreWait(Time now, Duration waited) override {
+    if (busy_.WantsReading(now)) busy_.Add(now, port_.busy());
+    return busy_.Within(now, waited);
+  }
   Notary* notary() override { return &notary_; }
 
   // While it is corked, what is sent waits for Write.
@@ -126,6 +140,7 @@ class Tcp final : public Network {
   std::vector<LinkId> to_write_;
   size_t written_ = 0;
   Turns turns_;
+  BusyHistory busy_;
 };
 
 }  // namespace tariff::lab::sim

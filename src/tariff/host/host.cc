@@ -332,7 +332,8 @@ void HostRole::FollowRanker(Time now) {
 }
 
 void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
-  const Runs::Copy copy{peer.link, work.id(), peer.clock.Observe(now, work.sent_us())};
+  const Duration waited = peer.clock.Observe(now, work.sent_us());
+  const Runs::Copy copy{peer.link, work.id(), waited, network().CoreWait(now, waited)};
   peer.pulser.Owe(now - copy.waited);
   allowance_->OnWork(now, peer, work, now - copy.waited - peer.round_trip());
   const uint64_t layout = work.layout();
@@ -470,6 +471,7 @@ void HostRole::ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Mes
   if (first) peer->pulser.Paid();
   message.mutable_reply()->set_id(copy.id);
   message.mutable_reply()->set_transit_us(copy.waited.count());
+  message.mutable_reply()->set_core_wait_us(copy.core_wait.count());
   scheduler_.Describe(now, *message.mutable_reply()->mutable_load());
   scheduler_.MoveOveragesTo(SeatOf(*peer), *message.mutable_reply());
   SendReply(now, *peer, std::move(message));

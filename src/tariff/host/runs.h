@@ -20,8 +20,9 @@ class Runs {
   struct Copy {
     LinkId link{};
     uint64_t id = 0;
-    // How long it lay unread.
+    // How long it lay unread, and the part of that which was for lack of processor time.
     Duration waited{};
+    Duration core_wait{};
   };
   struct Run {
     absl::InlinedVector<Copy, 1> copies;

@@ -11,8 +11,9 @@ namespace tariff {
 struct Order : OpenRequest {
   LinkId gateway{};
   uint64_t gateway_id = 0;
-  // How long it lay unread.
+  // How long it lay unread, and the part of that which was for lack of processor time.
   Duration waited{};
+  Duration core_wait{};
   // As the gateway sent them.
   Duration margin{};
   // Of its earlier casualties, those that its gateway has yet to hear of.

@@ -97,6 +97,7 @@ void Orders::OnSecondReply(Time now, Order& order, Peer& host, wire::Message&& m
   reply.clear_warm_cost();
   reply.set_lane_us(held.lane_us());
   reply.set_transit_us(held.transit_us());
+  reply.set_core_wait_us(held.core_wait_us());
   books_.OnAnswer(now, order, reply);
   Forward(now, order, std::move(message));
 }

@@ -86,6 +86,7 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
   order.gateway = gateway.link;
   order.gateway_id = work.id();
   order.waited = waited;
+  order.core_wait = mesh_.network().CoreWait(now, waited);
   if (work.request().has_time_left_us()) {
     order.timeout = Duration(work.request().time_left_us());
     message.mutable_work()->mutable_request()->clear_time_left_us();
@@ -360,6 +361,8 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
   wire::Reply& reply = *message.mutable_reply();
   const Duration waits = std::min(Duration(reply.transit_us()) + host.clock.waited(), longest_deadline_);
   const Duration transit = host.queueing.Of(now, waits, host.loss);
+  core_wait_ =
+      std::min(transit, Duration(reply.core_wait_us()) + mesh_.network().CoreWait(now, host.clock.waited()));
   dispatcher_.OnHeard(now, host, reply.received(), Duration(reply.transit_us()) + host.round_trip());
   roster_.OnLoad(now, host, reply.received(), reply.load());
   short_of_cores_ = std::lerp(short_of_cores_, reply.load().short_of_cores() ? 1.F : 0.F, 0.05F);
@@ -390,6 +393,7 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
   reply.clear_load();
   reply.clear_warm_cost();
   reply.set_transit_us(transit.count());
+  reply.set_core_wait_us(core_wait_.count());
   if (reply.has_answer()) {
     answered_at_ = now;
     if (std::exchange(order->probe, false)) probe_answered_at_ = now;
@@ -437,6 +441,7 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
   const bool stalled = order.reason == v1::Refusal::OVER_HARD_LIMIT && roster_.Stalls(now);
   message.mutable_reply()->set_short_of_cores(short_of_cores_ > 0.5F || stalled);
   message.mutable_reply()->set_transit_us(dispatcher_.lag().count());
+  message.mutable_reply()->set_core_wait_us(std::min(core_wait_, dispatcher_.lag()).count());
   Forward(now, order, std::move(message));
 }
 
@@ -450,6 +455,7 @@ void Orders::Forward(Time now, Order& order, wire::Message&& message) {
   if (!std::exchange(order.replied, true)) gateway->pulser.Paid();
   reply.set_id(order.gateway_id);
   reply.set_transit_us(reply.transit_us() + order.waited.count());
+  reply.set_core_wait_us(reply.core_wait_us() + order.core_wait.count());
   mesh_.SendReply(now, *gateway, std::move(message));
 }
 

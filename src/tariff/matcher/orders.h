@@ -149,6 +149,8 @@ class Orders final : private Dispatcher::Hop {
   Duration longest_deadline_{};
   // The share of recent replies in which a host said so.
   float short_of_cores_ = 0;
+  // On the way to a host and back, of the latest reply.
+  Duration core_wait_{};
   Time answered_at_ = kLongAgo;
   Lag input_lag_;
   AnswerHolding holding_;

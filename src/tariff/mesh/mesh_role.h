@@ -123,6 +123,7 @@ class MeshRole : public virtual Role {
   void KeepLinks(Time now, const std::vector<std::string>& addresses);
   // One peer is back, so the others may be.
   void Redial(Time now) { dialer_.Hasten(now); }
+  Network& network() { return network_; }
 
  protected:
   // `self` needs no protocol, version or time.
@@ -197,7 +198,6 @@ class MeshRole : public virtual Role {
   // Closes the link and calls OnPeerDown.
   void Drop(Time now, LinkId link);
   void Refuse(Time now, LinkId link, const std::string& why);
-  Network& network() { return network_; }
 
  private:
   struct Link {

@@ -52,6 +52,9 @@ class Network {
   virtual bool Writing(LinkId /*link*/) const { return false; }
   // The share of its latest packets that were lost, if it is short. A message may be late for that alone.
   virtual float Loss(LinkId /*link*/) const { return 0; }
+  // Of a message's wait that ends `now`: the part in which this thread was running or waiting for a core. The
+  // rest was a stall, or the network's. Where that is not known, all of it.
+  virtual Duration CoreWait(Time /*now*/, Duration waited) { return waited; }
   // A hint, for the processor's cache: something is about to be sent on each of these.
   virtual void Prepare(std::span<const LinkId> /*links*/) const {}
   // For bytes that are held for a caller's link. Nothing if they would pass the limit on memory.

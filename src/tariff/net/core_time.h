@@ -5,7 +5,8 @@
 
 #include <array>
 #include <cstdint>
-#include <sstream>
+#include <cstdlib>
+#include <optional>
 #include <utility>
 
 #include "tariff/disk/descriptor.h"
@@ -21,14 +22,20 @@ class CoreTime {
     Duration waited{};
   };
 
+  // Since the thread began. Nothing if the kernel does not count. `ran` may be a scheduler's tick behind.
+  std::optional<Spell> Total() const {
+    std::array<char, 96> text{};
+    if (pread(file_.get(), text.data(), text.size() - 1, 0) <= 0) return std::nullopt;
+    char* next = text.data();
+    const int64_t ran_ns = std::strtoll(next, &next, 10);
+    const int64_t waited_ns = std::strtoll(next, &next, 10);
+    const int64_t slices = std::strtoll(next, &next, 10);
+    if (slices == 0) return std::nullopt;
+    return Spell{Duration(ran_ns / 1000), Duration(waited_ns / 1000)};
+  }
   // Since the last call.
   Spell Take() {
-    std::array<char, 96> text{};
-    if (pread(file_.get(), text.data(), text.size() - 1, 0) <= 0) return {};
-    int64_t ran_ns = 0;
-    int64_t waited_ns = 0;
-    std::istringstream(text.data()) >> ran_ns >> waited_ns;
-    const Spell before = std::exchange(total_, {Duration(ran_ns / 1000), Duration(waited_ns / 1000)});
+    const Spell before = std::exchange(total_, Total().value_or(total_));
     return {total_.ran - before.ran, total_.waited - before.waited};
   }
 

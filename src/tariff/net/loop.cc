@@ -130,14 +130,15 @@ Loop::~Loop() {
 
 void Loop::Run() {
   prctl(PR_SET_TIMERSLACK, 1000UL);
-  CoreTime core_time;
-  core_time.Take();
+  core_time_ = std::make_unique<CoreTime>();
+  core_time_->Take();
+  busy_ = {};
   Time counted_at = Now();
   RunDeferred();
   while (!stopped_) {
     if (now_ >= counted_at + Turns::kCountFor && !batch_) {
       counted_at = now_;
-      const CoreTime::Spell spell = core_time.Take();
+      const CoreTime::Spell spell = core_time_->Take();
       turns_.CountCoreTime(spell.waited, spell.ran);
     }
     if (!std::exchange(hurried_, false)) Nap();
@@ -147,6 +148,15 @@ void Loop::Run() {
     for (const Rank rank : {Rank::kLight, Rank::kHeavy, Rank::kSlow}) Serve(rank);
   }
   stopped_ = false;
+  core_time_.reset();
+}
+
+Duration Loop::BusyWithin(Time now, Duration span) {
+  if (core_time_ && busy_.WantsReading(now)) {
+    const std::optional<CoreTime::Spell> total = core_time_->Total();
+    busy_.Add(now, total ? ProcessorTime() + total->waited : now.time_since_epoch());
+  }
+  return busy_.Within(now, span);
 }
 
 // A role must not take a stall of its own for its peers' silence, so it is woken only after a fresh look. The

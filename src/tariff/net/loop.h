@@ -12,6 +12,7 @@
 
 #include "tariff/disk/descriptor.h"
 #include "tariff/mesh/role.h"
+#include "tariff/net/busy_history.h"
 #include "tariff/net/turns.h"
 
 namespace tariff {
@@ -22,6 +23,7 @@ inline timespec ToTimespec(Duration time) {
   return {time.count() / 1'000'000, time.count() % 1'000'000 * 1000};
 }
 
+class CoreTime;
 class Mailbox;
 class SideThread;
 class Timer;
@@ -91,6 +93,8 @@ class Loop {
   // every timer, is not delayed. This replaces the roles' period.
   void Batch(Duration period) { batch_ = period; }
   Turns& turns() { return turns_; }
+  // As Network::CoreWait.
+  Duration BusyWithin(Time now, Duration span);
 
   // Reads the clock for an event that is about to be delivered. Roles get their times only from here or
   // from a callback's argument, so that those never fall.
@@ -138,6 +142,9 @@ class Loop {
   std::vector<Task> running_;
   std::optional<Duration> batch_;
   Turns turns_;
+  // Of the thread that is in Run().
+  std::unique_ptr<CoreTime> core_time_;
+  BusyHistory busy_;
   Time now_ = Now();
   Time busy_since_ = now_;
   Time expire_at_ = kNever;

@@ -47,6 +47,7 @@ class Switchboard final : public Network {
   bool BackedUp(LinkId link) const override;
   bool Writing(LinkId link) const override;
   float Loss(LinkId link) const override;
+  Duration CoreWait(Time now, Duration waited) override { return loop_.BusyWithin(now, waited); }
   void Prepare(std::span<const LinkId> links) const override;
   std::optional<Charge> ChargeFor(LinkId link, size_t bytes) override;
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;

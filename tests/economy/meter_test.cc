@@ -172,6 +172,32 @@ TEST(WindowMeter, ACutDoesNotChargeForWhatCameBeforeIt) {
               Millis(kLongestLead) * pace / (1 - pace), 0.01);
 }
 
+// A fast lane makes thousands of runs in a window, and its host asks the meter several times for each.
+TEST(WindowMeter, AQueryExaminesFewWindowsHoweverTheAllowanceMoves) {
+  // Each allowance lasts for half a second. The last history leaves less room than the 50 ms that are asked
+  // about, so it examines both ends of as many runs as begin in that time.
+  const std::vector<std::pair<std::vector<double>, int>> histories = {{{0, 0, 1, 1, 1}, 30},
+                                                                      {{0, 0.6, 0.59, 0.61, 0.6}, 30},
+                                                                      {{1, 1, 0.2, 0.2, 0.2}, 30},
+                                                                      {{0.8, 0, 0.8, 0.05, 0.8}, 500}};
+  for (const auto& [allowances, limit] : histories) {
+    WindowMeter meter;
+    Time now{};
+    int64_t most = 0;
+    for (const double allowance : allowances) {
+      meter.SetAllowance(now, allowance);
+      for (const Time until = now + kWindow / 2; now < until; now += Duration(200)) {
+        const Duration run = FromMillis(0.1 * allowance);
+        const int64_t before = meter.examined();
+        meter.Available(now, kWindowLimit, FromMillis(50));
+        if (run > Duration::zero() && meter.WhenFits(now, kWindowLimit, run) == now) meter.Record(now, run);
+        most = std::max(most, meter.examined() - before);
+      }
+    }
+    EXPECT_LE(most, limit) << testing::PrintToString(allowances);
+  }
+}
+
 TEST(Pacer, SpreadsTheAllowanceEvenly) {
   for (const double allowance : {0.1, 0.5, 0.9, 1.0}) {
     Pacer pacer;

@@ -78,10 +78,19 @@ void WindowMeter::SetAllowance(Time now, double allowance, Time asked_at, Time l
     steps_.push_back(rises ? Step{from, allowance, from}
                            : Step{overtaken.from, allowance, overtaken.asked_at});
   }
+  if (allowance != before) FindBends();
+}
+
+void WindowMeter::FindBends() {
+  bends_.clear();
+  for (const Step& step : steps_) {
+    for (const Time at : {step.from, step.asked_at + kWindow}) bends_.push_back({at, Accrued(at)});
+  }
+  std::ranges::sort(bends_, {}, &Bend::at);
 }
 
 void WindowMeter::Record(Time start, Duration took, Duration later) {
-  runs_.push_back({start + later, start + later + took});
+  runs_.push_back({start + later, start + later + took, runs_.empty() ? took : runs_.back().total + took});
   spent_ += took;
   // A raise may have come during the run.
   const Step& earlier =
@@ -121,27 +130,42 @@ double WindowMeter::Accrued(Time end) const {
   return accrued;
 }
 
+Time WindowMeter::AccruesUntil(Time end, double accrued, double least) const {
+  if (accrued < least) return end;
+  Bend last{end, accrued};
+  for (const Bend& bend : std::span(std::ranges::upper_bound(bends_, end, {}, &Bend::at), bends_.end())) {
+    if (bend.accrued < least)
+      return last.at +
+             RoundDown(Micros(bend.at - last.at) * (last.accrued - least) / (last.accrued - bend.accrued));
+    last = bend;
+  }
+  return kNever;
+}
+
 template <class Visit>
 void WindowMeter::Walk(Time now, double limit, Visit visit) {
   Forget(now);
-  const double leanest = std::ranges::min(steps_, {}, &Step::allowance).allowance * Micros(kWindow);
   auto run = runs_.begin();
-  Duration spent = spent_;
   Corner last;
   for (Time end = now; end != kNever;) {
+    ++examined_;
     const Time edge = end - kCounted;
-    for (; run != runs_.end() && run->end <= edge; ++run) spent -= run->end - run->start;
-    const bool leaving = run != runs_.end() && run->start <= edge;
-    const double inside = Spare(allowance()) + Micros(leaving ? spent - (edge - run->start) : spent);
-    const Corner corner{Micros(end - now), limit * Accrued(end) - inside, limit * leanest - inside};
-    if (!visit(end == now ? corner : last, corner)) return;
-    last = corner;
-    Time next = run == runs_.end() ? kNever : (leaving ? run->end : run->start) + kCounted;
-    for (const Step& step : steps_) {
-      for (const Time bend : {step.from, step.asked_at + kWindow})
-        next = bend > end ? std::min(next, bend) : next;
+    if (run != runs_.end() && run->end <= edge)
+      run = std::ranges::upper_bound(run, runs_.end(), edge, {}, &Run::end);
+    double inside = Spare(allowance());
+    Time next = kNever;
+    if (run != runs_.end()) {
+      inside += Micros(runs_.back().total - run->total + (run->end - std::max(run->start, edge)));
+      next = (run->start <= edge ? run->end : run->start) + kCounted;
     }
-    end = next;
+    const double accrued = Accrued(end);
+    const Corner corner{Micros(end - now), limit * accrued - inside};
+    const double enough = visit(end == now ? corner : last, corner);
+    last = corner;
+    if (const auto bend = std::ranges::upper_bound(bends_, end, {}, &Bend::at); bend != bends_.end())
+      next = std::min(next, bend->at);
+    // No later window holds more than this one, so only one that accrues less can have less room.
+    end = std::max(next, AccruesUntil(end, accrued, (enough + inside) / limit));
   }
 }
 
@@ -168,7 +192,7 @@ Duration WindowMeter::Longest(Time now, double limit, Duration at_most) {
     if (spare < 0 && spare_before >= 0) {
       longest = std::min(longest, std::lerp(last.after, corner.after, spare_before / (spare_before - spare)));
     }
-    return corner.least_later < longest;
+    return longest;
   });
   return RoundDown(longest);
 }
@@ -184,7 +208,7 @@ Time WindowMeter::WhenFits(Time now, double limit, Duration length) {
       const double part = (needed - last.room) / (corner.room - last.room);
       fits = std::max(fits, now + RoundUp(std::lerp(last.after, corner.after, part)));
     }
-    return corner.least_later < needed;
+    return needed;
   });
   return fits;
 }
@@ -195,7 +219,7 @@ Duration WindowMeter::Available(Time now, double limit, Duration span) {
   const double rest = Micros(span - windows * kCounted);
   const double again = static_cast<double>(windows) * std::min(1.0, limit * allowance()) * Micros(kWindow);
   const auto in = [&](double us) { return std::min(us, pace() * (us + Micros(kLongestLead))); };
-  double most = rest;
+  double most = std::min(rest, limit * allowance() * Micros(kWindow));
   // Each window bounds what is spent until it ends, and the clock or the pace bounds the remainder.
   Walk(now, limit, [&](const Corner& last, const Corner& corner) {
     if (last.after < rest && rest < corner.after) {
@@ -203,10 +227,9 @@ Duration WindowMeter::Available(Time now, double limit, Duration span) {
                       std::lerp(last.room, corner.room, (rest - last.after) / (corner.after - last.after)));
     }
     most = std::min(most, std::max(0.0, corner.room) + in(std::max(0.0, rest - corner.after)));
-    return corner.least_later < most;
+    return most > 0 ? most : -HUGE_VAL;
   });
-  most = std::clamp(most, 0.0, limit * allowance() * Micros(kWindow));
-  return RoundDown(std::min(most + again, LeadLeft(now) + pace() * Micros(span)));
+  return RoundDown(std::min(std::max(most, 0.0) + again, LeadLeft(now) + pace() * Micros(span)));
 }
 
 double Pacer::Capacity() const { return allowance_ * BucketMs(static_cast<float>(allowance_)); }

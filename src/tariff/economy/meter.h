@@ -58,27 +58,39 @@ class WindowMeter {
   Time WhenFits(Time now, double limit, Duration length);
   // The most that could be spent in the coming `span`, in any number of runs.
   Duration Available(Time now, double limit, Duration span);
+  // How many windows those three queries have examined so far, which is what they cost.
+  int64_t examined() const { return examined_; }
 
  private:
   struct Run {
     Time start;
     Time end;
+    // All that was recorded, up to its end.
+    Duration total{};
   };
   struct Step {
     Time from;
     double allowance = 0;
     Time asked_at;
   };
-  // In microseconds: the window that ends `after` from now has this much `room` for new work, and no later
-  // one has less than `least_later`.
+  // In microseconds: the window that ends `after` from now has this much `room` for new work.
   struct Corner {
     double after = 0;
     double room = 0;
-    double least_later = 0;
+  };
+  // Accrued is linear from one bend to the next, where it may also drop.
+  struct Bend {
+    Time at;
+    double accrued = 0;
   };
 
   void Forget(Time now);
-  // Room is linear between corners. Visits each with the one before it, until `visit` returns false.
+  void FindBends();
+  // The windows that end from `end` until the result each accrue `least` or more. The first accrues
+  // `accrued`.
+  Time AccruesUntil(Time end, double accrued, double least) const;
+  // Room is linear between corners. Visits them in order, each with the one before it. `visit` returns the
+  // room that is enough for it, and corners that are sure to have as much are skipped.
   template <class Visit>
   void Walk(Time now, double limit, Visit visit);
   double pace() const { return kWindowLimit * allowance(); }
@@ -89,8 +101,11 @@ class WindowMeter {
   // When the work so far would have ended, had it run at the pace.
   Time paid_at_;
   std::vector<Step> steps_ = {{kLongAgo, 0, kLongAgo}};
+  // Those of `steps_`, in order.
+  std::vector<Bend> bends_;
   std::deque<Run> runs_;
   Duration spent_{};
+  int64_t examined_ = 0;
 };
 
 // The depth of a pacer's bucket, as milliseconds of allowance. It bounds how far optional work can take the

@@ -81,9 +81,10 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
     ranking->user = work.request().user_id();
     ranking->catalog = &snapshot_->pipelines().first().catalog();
     ++admitted_;
+    const Time due = now_ + (work.time_left_us() > 0 ? Duration(work.time_left_us()) : snapshot_->deadline());
     scheduler_->Admit(now_,
-                      std::make_shared<Job>(Job::Origin{admitted_, admitted_}, now_ + snapshot_->deadline(),
-                                            snapshot_, pipeline(), std::move(ranking), work,
+                      std::make_shared<Job>(Job::Origin{admitted_, admitted_}, due, snapshot_, pipeline(),
+                                            std::move(ranking), work,
                                             snapshot_->pipelines().first().catalog().enabled(), pace()),
                       false, work.trial());
     return admitted_;

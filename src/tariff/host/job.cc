@@ -207,6 +207,8 @@ void Job::PlanScorerAt(int scorer, Compute room, const Pace& pace) {
 void Job::FixAt(int depth, v1::Explanation::Stop why) {
   fixed_ = true;
   fixed_depth_ = depth;
+  // No solution can take a job past a fixed baseline, so its first answer is final without waiting for one.
+  aimed_ = depth == kBaseline;
   stop_ = why;
   std::array<Compute, kMaxDepths> costs{};
   catalog().Costs(costs_.plan().item, costs);

@@ -76,8 +76,9 @@ class ProductStatus : public testing::Test {
     }
     gateway.add_products()->set_product(static_cast<uint64_t>(IdOfProduct("")));
     book.Add(view.now, gateway);
+    const wire::GatewayReport latest = gateway;
     gateway.clear_products();
-    view.gateways.push_back({&gateway, {}});
+    view.gateways.push_back({&latest, {}});
     return MakeStatus(*Snapshot::Make(FirstState(policy)).value(), view);
   }
 
@@ -127,6 +128,16 @@ TEST_F(ProductStatus, NamesAProductWithoutAHostAndAHostWithoutAProduct) {
   EXPECT_EQ(status.products(0).live_hosts(), 2U);
   EXPECT_EQ(status.products(1).live_hosts(), 18U);
   EXPECT_THAT(FormatStatus(status), HasSubstr("no product's baseline is on west/old/3"));
+}
+
+TEST_F(ProductStatus, RefusalsOfNoKnownProductMakeEachProductsFigureALowerBound) {
+  ReportAds(0, 40);
+  gateway.set_refusals(40);
+  EXPECT_EQ(At(0s).traffic().unassigned_refusals(), 0);
+  gateway.set_refusals(822);
+  const std::string text = FormatStatus(At(1s));
+  EXPECT_THAT(text, testing::ContainsRegex(R"(ads +NONE +0 +10\+\? )"));
+  EXPECT_THAT(text, testing::ContainsRegex(R"(default +18 +0 +\? )"));
 }
 
 TEST_F(ProductStatus, ASmallProductsRefusalsAreNotLostAmongTheFleets) {

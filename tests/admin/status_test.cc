@@ -110,6 +110,7 @@ class StatusTest : public testing::Test {
     view.reaches_store = true;
     view.change_age = change_age_;
     view.listened = 1min;
+    view.had_standby = had_standby_;
     for (const auto& [key, report] : cells_) {
       view.matchers.push_back({&report, ages_[&report]});
       for (const wire::HostReport& host : report.hosts()) view.hosts.push_back({&host, &report});
@@ -127,6 +128,7 @@ class StatusTest : public testing::Test {
   std::map<std::pair<std::string, int>, wire::CellReport> cells_;
   std::map<const wire::CellReport*, Duration> ages_;
   std::vector<wire::GatewayReport> gateways_;
+  std::set<std::string> had_standby_;
   Duration gateway_age_{};
   Duration change_age_ = 1min;
 };
@@ -512,6 +514,46 @@ TEST_F(HealthTest, NeedsNoTrafficToTellThatNoHostServes) {
   EXPECT_EQ(Make().health(), Status::IMPAIRED);
   gateway().add_lost_regions("west");
   EXPECT_EQ(Make().health(), Status::DOWN);
+}
+
+TEST_F(HealthTest, NamesALostRegionBesideOneThatRefuses) {
+  gateway().set_answers(80);
+  gateway().set_refusals(20);
+  for (const auto& [key, report] : cells_) ages_[&report] = report.region() == "west" ? 10s : 0s;
+  EXPECT_EQ(Make().health(), Status::REFUSING);
+  EXPECT_THAT(Make().health_detail(), testing::ContainsRegex("20% in east.*silent or behind in west"));
+}
+
+TEST_F(HealthTest, SaysWhereNoStandbyRunsAndIsImpairedIfOneDid) {
+  EXPECT_THAT(Make().health_detail(), testing::Not(HasSubstr("standby")));
+  cells_.erase({"east-0", 1});
+  state_.mutable_policy()->clear_cells();
+  EXPECT_THAT(FormatStatus(Make()), HasSubstr("IDLE: no requests come; no standby matcher runs in east"));
+  had_standby_ = {"east", "west"};
+  EXPECT_THAT(FormatStatus(Make()), HasSubstr("IMPAIRED: no requests come; no standby matcher runs in east"));
+}
+
+TEST_F(HealthTest, ALoneProductHasTheRefusalsThatCallersCountedThemselves) {
+  gateway().set_refusals(822);
+  EXPECT_EQ(Make().products(0).traffic().refusals(), 822);
+}
+
+TEST_F(HealthTest, ASilentRegionKeepsTheVersionThatItShowed) {
+  gateway().set_version(kChange - 1);
+  ASSERT_EQ(Make().regions(kEast).version_in_force(), kChange);
+  for (const int seat : {0, 1}) Silence(seat);
+  gateway_age_ = 10s;
+  EXPECT_EQ(Make().regions(kEast).version_in_force(), kChange - 1);
+  EXPECT_THAT(FormatStatus(Make()), testing::ContainsRegex("east +5 when last heard"));
+}
+
+TEST_F(StatusTest, ShowsEachCapInLanes) {
+  wire::Policy::PowerCap& cap = *state_.mutable_policy()->add_power_caps();
+  cap.set_name("heatwave");
+  cap.set_region("east");
+  cap.set_share(0.25);
+  cap.set_start(2'000'000'000);
+  EXPECT_THAT(FormatStatus(Make()), HasSubstr("heatwave: 2.50 lanes for east from 2033-05-18"));
 }
 
 TEST_F(HealthTest, WhatWasNotMeasuredIsAbsent) {

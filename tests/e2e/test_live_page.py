@@ -12,6 +12,15 @@ import pytest
 from harness import wait_for
 from operating import await_status, need, samples
 
+TWO_PRODUCTS = """
+seed = 1
+duration_s = 3600
+products = { default = { salt = 0 }, ads = { salt = 1 } }
+surfaces.feed = { product = "default", share = 0.5, value_median = 1, value_sigma = 1 }
+surfaces.ads = { product = "ads", share = 0.5, value_median = 1, value_sigma = 1 }
+regions.east = { hosts = { gen2 = 2 }, rate = 50 }
+"""
+
 
 @pytest.fixture
 def browser():
@@ -292,14 +301,61 @@ def test_the_chart_takes_no_spend_from_before_a_cut_for_an_overspend(shared_flee
     assert min(map(float, re.findall(r",([\d.]+)", line))) > float(limit)
 
 
+def test_the_headline_names_regions_that_have_lost_their_standby(fleet, browser):
+    browser.get(f"http://{fleet.find('coordinator')[0].http}/")
+    await_health(fleet, browser, "IDLE", "")
+    for region in ("central", "west"):
+        fleet.find("matcher", region)[0].stop()
+
+    def forgotten(status):
+        return status["laggard_count"] == 0 and sum(it["live_matchers"] for it in status["regions"]) == 4
+
+    assert await_status(fleet, forgotten, "the dead matchers to be forgotten")["health"] == "IMPAIRED"
+    wait_for(lambda: "no standby matcher runs in central, west" in text_of(browser, "health"), "both names")
+
+
+def test_a_lost_region_shows_no_older_version_than_before(shared_fleet, browser):
+    # A real fleet cannot be killed at will between its matchers' reports of a version and its gateways'.
+    lost = """
+        const real = fetch;
+        window.fetch = async (path, options) => {
+          if (path === "history.json") return Response.json([]);
+          const status = await (await real(path, options)).json();
+          const silent = { unknown_hosts: 4, version_in_force: "53", version_last_heard: "54" };
+          Object.assign(status.regions[0], silent);
+          return Response.json(status);
+        };"""
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": lost})
+    browser.get(f"http://{shared_fleet.find('coordinator')[0].http}/")
+    wait_for(lambda: "54 when last heard" in text_of(browser, "versions"), "the version")
+
+
+def test_no_product_shows_zero_refusals_while_all_are_refused(make_fleet, browser):
+    fleet = make_fleet(TWO_PRODUCTS)
+    browser.get(f"http://{fleet.find('coordinator')[0].http}/")
+    column = "return [...products.rows].map((row) => row.cells[3].textContent)"
+    with fleet.load():
+        for node in fleet.find("host"):
+            node.stop()
+        await_health(fleet, browser, "DOWN", "bad")
+        wait_for(lambda: browser.execute_script(column) == ["?", "?"], "the refusals to be unknown")
+
+
+def test_the_banner_names_a_cap_and_a_staged_change(make_fleet, browser):
+    fleet = make_fleet(TWO_PRODUCTS)
+    browser.get(f"http://{fleet.find('coordinator')[0].http}/")
+    fleet.tariff("cap", "set", "heatwave", 1.5, "--lanes", "--region", "east", "--for", "1h")
+    staged = fleet.folder / "ads.toml"
+    table = fleet.tariff("policy", "show", "--product", "ads").stdout
+    staged.write_text("deadline_ms = 150\n" + table)
+    fleet.tariff("stage", "start", staged, "--share", 0.1)
+    for words in (r"Caps: heatwave \(1.50 lanes for east until 20", r"Staged: .+ for ads \(10% of users\)"):
+        wait_for(lambda: re.search(words, text_of(browser, "notices")), words)
+    assert browser.get_log("browser") == []
+
+
 def test_the_banner_names_each_products_pin_and_shadow_mode(make_fleet, browser):
-    fleet = make_fleet("""
-        seed = 1
-        duration_s = 3600
-        products = { default = { salt = 0 }, ads = { salt = 1 } }
-        surfaces.feed = { product = "default", share = 0.5, value_median = 1, value_sigma = 1 }
-        surfaces.ads = { product = "ads", share = 0.5, value_median = 1, value_sigma = 1 }
-        regions.east = { hosts = { gen2 = 2 }, rate = 50 }""")
+    fleet = make_fleet(TWO_PRODUCTS)
     browser.get(f"http://{fleet.find('coordinator')[0].http}/")
     fleet.tariff("pin", "200_none", "--product", "ads")
     wait_for(lambda: "Pinned to: 200_none for ads." in text_of(browser, "notices"), "the pin")

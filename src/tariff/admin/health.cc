@@ -63,7 +63,16 @@ std::string MissingNodes(const Status& status) {
   return text;
 }
 
-std::pair<Status::Health, std::string> Judge(std::span<const RegionSurvey> surveys, const Status& status) {
+std::string WithoutStandby(const Status& status) {
+  std::vector<std::string> regions;
+  for (const Status::Region& region : status.regions()) {
+    if (region.live_matchers() == 1) regions.push_back(region.name());
+  }
+  return regions.empty() ? "" : "; no standby matcher runs in " + figures::FirstFew(regions);
+}
+
+std::pair<Status::Health, std::string> JudgeTraffic(std::span<const RegionSurvey> surveys,
+                                                    const Status& status) {
   if (std::ranges::none_of(surveys, &RegionSurvey::live_gateways))
     return {Status::UNHEARD, "no gateway reports, so callers may be getting nothing"};
   const Status::Traffic& traffic = status.traffic();
@@ -74,20 +83,22 @@ std::pair<Status::Health, std::string> Judge(std::span<const RegionSurvey> surve
   if (std::string many = RefusingOver(kRefusing, status); !many.empty()) return {Status::REFUSING, many};
   if (std::string few = RefusingOver(0, status); !few.empty()) return {Status::IMPAIRED, few};
   if (traffic.answers() == 0 && traffic.errors() > 0) return {Status::IMPAIRED, "every request is malformed"};
-  const std::string callers = traffic.answers() > 0 ? "requests are answered" : "no requests come";
-  if (const std::string missing = MissingNodes(status); !missing.empty())
-    return {Status::IMPAIRED, callers + missing};
-  return {traffic.answers() > 0 ? Status::SERVING : Status::IDLE, callers};
+  if (traffic.answers() > 0) return {Status::SERVING, "requests are answered"};
+  return {Status::IDLE, "no requests come"};
 }
 
 }  // namespace
 
 void JudgeHealth(std::span<const RegionSurvey> surveys, Status& status) {
-  auto [health, detail] = Judge(surveys, status);
-  if (const std::string misplaced = Misplaced(status); !misplaced.empty()) {
-    if (health == Status::SERVING || health == Status::IDLE) health = Status::IMPAIRED;
-    detail += "; " + misplaced;
-  }
+  auto [health, detail] = JudgeTraffic(surveys, status);
+  std::string faults = MissingNodes(status);
+  if (const std::string misplaced = Misplaced(status); !misplaced.empty()) faults += "; " + misplaced;
+  // A region that has only ever had one matcher is as its operator wants it.
+  const bool lost_standby = std::ranges::any_of(
+      surveys, [](const RegionSurvey& region) { return region.had_standby && region.live_matchers == 1; });
+  if ((lost_standby || !faults.empty()) && (health == Status::SERVING || health == Status::IDLE))
+    health = Status::IMPAIRED;
+  detail += faults + WithoutStandby(status);
   if (health != Status::UNHEARD && std::ranges::any_of(surveys, &RegionSurvey::silent_gateways))
     detail += " (silent gateways are left out)";
   status.set_health(health);

@@ -37,11 +37,11 @@ double Own(const Policy& policy, const Policy::PowerCap& cap, const LaneTotals& 
   return region ? totals.regions[*region] : totals.fleet;
 }
 
+}  // namespace
+
 double LanesOf(const Policy& policy, const Policy::PowerCap& cap) {
   return cap.has_lanes() ? cap.lanes() : cap.share() * Own(policy, cap, AllLanes(policy));
 }
-
-}  // namespace
 
 absl::Status EditPowerCaps(const wire::ChangeRequest& request, Policy& policy) {
   auto& caps = *policy.mutable_power_caps();

@@ -10,6 +10,7 @@
 // Named budgets that may have a start and an end.
 namespace tariff {
 
+double LanesOf(const wire::Policy& policy, const wire::Policy::PowerCap& cap);
 // For `set_cap` and `remove_cap`.
 absl::Status EditPowerCaps(const wire::ChangeRequest& request, wire::Policy& policy);
 // Whether it caps the fleet, or a region that `policy` has.

@@ -57,12 +57,6 @@ const ProductBook::Turns& TurnsOf(const FleetView& view, const Pipeline& pipelin
   return turns != nullptr ? *turns : kNone;
 }
 
-double Refusals(const wire::ProductTraffic& report) {
-  double refusals = 0;
-  for (const auto& [reason, count] : report.refusals_by_reason()) refusals += count;
-  return refusals;
-}
-
 Status::Traffic TrafficOf(const ProductBook::Turns& turns, Time now, double deadline_ms) {
   TrafficSum sum;
   for (const auto& [gateway, turn] : turns.gateways) {
@@ -163,6 +157,12 @@ void AddProducts(const Snapshot& snapshot, const FleetView& view, Status& status
           1 + served.cost_errors[index] / served.all;
     if (pipelines.all().size() == 1 || pipeline == pipelines.Named(view.product))
       DescribeInFull(*pipeline, line, served, status);
+  }
+  // A lone product has every refusal.
+  if (status.has_traffic() && status.products_size() == 1) {
+    Status::Traffic& own = *status.mutable_products(0)->mutable_traffic();
+    own.set_refusals(status.traffic().refusals());
+    *own.mutable_refusals_by_reason() = status.traffic().refusals_by_reason();
   }
   CountHosts(pipelines, view, status);
   *status.mutable_wanted_models() = snapshot.plan().wanted_models();

@@ -15,10 +15,12 @@ std::string FormatProducts(const wire::FleetStatus& status) {
     std::vector<std::string> notes = TopDepths(product.depths(), 3);
     if (!product.pinned_depth().empty()) notes.push_back("PINNED to " + product.pinned_depth());
     for (const std::string& scorer : product.disabled()) notes.push_back(scorer + " DISABLED");
+    const bool partial = status.traffic().unassigned_refusals() > 0;
+    const bool refusals_known = product.has_traffic() && (!partial || traffic.refusals() >= 0.5);
     rows.push_back(
         {product.name(), product.unserved() ? "NONE" : absl::StrCat(product.live_hosts()),
          IfKnown(product.has_traffic(), Fixed(traffic.answers(), 0)),
-         IfKnown(product.has_traffic(), Fixed(traffic.refusals(), 0)),
+         figures::AndMore(partial, IfKnown(refusals_known, Fixed(traffic.refusals(), 0))),
          IfKnown(traffic.has_p99_ms(), Fixed(traffic.p99_ms(), 0)) + "/" + Fixed(product.deadline_ms(), 0),
          IfKnown(product.has_worth(), Fixed(product.worth(), product.worth() < 100 ? 1 : 0)),
          IfKnown(product.has_spend(), Lanes(product.spend())), absl::StrJoin(notes, ", ")});

@@ -4,6 +4,7 @@
 
 #include "tariff/admin/figures.h"
 #include "tariff/admin/health.h"
+#include "tariff/admin/power_caps.h"
 #include "tariff/admin/product_status.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
@@ -176,6 +177,7 @@ Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurve
   Status::Region region;
   region.set_name(policy.regions(index).name());
   region.set_version_in_force(seen.in_force);
+  region.set_version_last_heard(seen.last_heard.value_or(0));
   region.set_version_with_model(seen.with_model);
   region.set_in_force(region.version_in_force() >=
                       std::max<uint64_t>(snapshot.state().change().version(), 1));
@@ -256,6 +258,8 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   *status.mutable_drained() = policy.drained();
   status.mutable_drained()->MergeFrom(policy.unlisted_drains());
   *status.mutable_price_floors() = policy.price_floors();
+  for (const wire::Policy::PowerCap& cap : policy.power_caps())
+    (*status.add_power_caps() = cap).set_lanes(tariff::LanesOf(policy, cap));
   AddProducts(snapshot, view, status);
   NameSlowHosts(view, status);
   JudgeHealth(surveys, status);

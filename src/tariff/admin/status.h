@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,8 @@ struct FleetView {
   Duration listened{};
   // The latest from each matcher, but for any that has left, or whose hosts have all gone to others.
   std::vector<Heard<wire::CellReport>> matchers;
+  // The regions in which the coordinator has heard two matchers at once.
+  std::set<std::string> had_standby;
   // What the matcher that had it last says of each host, in the order of their names.
   std::vector<Host> hosts;
   // The latest from each gateway.

@@ -31,6 +31,8 @@ class Surveyor {
       region.routed.resize(regions_.size());
       region.in_force = region.with_model = Number(snapshot.version());
     }
+    for (int index = 0; index < policy_.regions_size(); ++index)
+      regions_[index].had_standby = view.had_standby.contains(policy_.regions(index).name());
     for (const auto& gateway : view.gateways)
       oldest_gateway_ = std::min(oldest_gateway_, gateway.report->version());
     for (const FleetView::Router& router : view.ahead) ahead_.emplace(router.name, &router);
@@ -113,21 +115,32 @@ class Surveyor {
     NameIfLagging(index, name, false, version);
   }
 
+  // Of the matcher and the hosts that it feeds.
+  uint64_t OldestVersion(const wire::CellReport& report) const {
+    uint64_t oldest = report.version();
+    for (const wire::CellReport::Pool& pool : report.pools()) {
+      if (pool.live_hosts() > 0 && snapshot_.FindClass(pool.hardware()))
+        oldest = std::min(oldest, pool.oldest_version());
+    }
+    return oldest;
+  }
+
   void AddMatcher(const CellHeard& heard) {
     const wire::CellReport& report = *heard.report;
     const std::optional<int> index = snapshot_.FindRegion(report.region());
     if (!index) return;
+    RegionSurvey& region = regions_[*index];
+    const uint64_t oldest = OldestVersion(report);
+    region.last_heard = std::min(region.last_heard.value_or(oldest), oldest);
     if (!IsFresh(&heard) || ahead_.contains(report.matcher()))
       return AddSilentMatcher(*index, report.matcher(), report.version());
     NameIfLagging(*index, report.matcher(), true, report.version());
-    RegionSurvey& region = regions_[*index];
     region.heard = true;
-    region.in_force = std::min(region.in_force, report.version());
+    region.in_force = std::min(region.in_force, oldest);
     ++region.live_matchers;
     for (const wire::CellReport::Pool& pool : report.pools()) {
       const std::optional<int> hardware = snapshot_.FindClass(pool.hardware());
       if (!hardware || pool.live_hosts() == 0) continue;
-      region.in_force = std::min(region.in_force, pool.oldest_version());
       RegionSurvey::Class& sum = region.classes[*hardware];
       const uint32_t resting = std::min(pool.resting_hosts(), pool.live_hosts());
       sum.live_hosts += pool.live_hosts();
@@ -278,6 +291,9 @@ class Surveyor {
     region.gateways_without_hosts += report.lost_regions_size() >= policy_.regions_size() ? 1 : 0;
     const double rate = PerSecond(report);
     region.traffic.Add(report, report.refusals());
+    double unassigned = report.refusals();
+    for (const wire::ProductTraffic& product : report.products()) unassigned -= Refusals(product);
+    region.traffic.unassigned_refusals += std::max(0.0, unassigned) * rate;
     for (const auto& [name, count] : report.routed()) {
       if (const std::optional<int> to = snapshot_.FindRegion(name)) region.routed[*to] += count * rate;
     }

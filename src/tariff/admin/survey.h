@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,7 @@ struct RegionSurvey {
   bool heard = false;
   int live_matchers = 0;
   int silent_matchers = 0;
+  bool had_standby = false;
   // Of the live hosts.
   double drained_lanes = 0;
   std::vector<Class> classes;
@@ -49,6 +51,8 @@ struct RegionSurvey {
 
   // The newest version that every node that may be doing work is known to have applied.
   uint64_t in_force = 0;
+  // As `version_last_heard` in status.
+  std::optional<uint64_t> last_heard;
   // As `version_with_model` in status.
   uint64_t with_model = 0;
   // Hosts come last.

@@ -103,6 +103,20 @@ std::string LiveHosts(const Hosts& of) {
   return absl::StrCat(live, "/", of.hosts());
 }
 
+std::string DescribeCap(const wire::Policy::PowerCap& cap) {
+  return absl::StrCat(cap.name(), ": ", Lanes(cap.lanes()), " lanes for ",
+                      cap.region().empty() ? "the fleet" : cap.region(),
+                      cap.start() != 0 ? " from " + FormatTime(cap.start()) : "",
+                      cap.end() != 0 ? " until " + FormatTime(cap.end()) : "");
+}
+
+// What is known to be in force counts for the worst that silent nodes may be doing, so it can be older.
+std::string DescribeVersion(const Status::Region& region) {
+  if (region.unknown_hosts() == 0 || region.version_last_heard() <= region.version_in_force())
+    return absl::StrCat(region.version_in_force());
+  return absl::StrCat(region.version_last_heard(), " when last heard");
+}
+
 std::string Heading(const Status& status) {
   const wire::Change& change = status.change();
   const std::string lacking = DescribeLacking(status, Version{change.version()});
@@ -135,6 +149,7 @@ std::string Heading(const Status& status) {
           {"Stranded", Lanes(region.stranded()) + " lanes, which silent hosts in " + region.name() +
                            " may be spending; if they have stopped for good, `tariff retire` frees that"});
   }
+  for (const auto& cap : status.power_caps()) rows.push_back({"Cap", DescribeCap(cap)});
   std::ranges::move(RolloutRows(status), std::back_inserter(rows));
   if (status.products_size() > 1 && !status.product().empty())
     rows.push_back(
@@ -166,7 +181,7 @@ std::string Regions(const Status& status) {
     const auto of_gateways = [&](double rate) {
       return AndMore(region.silent_gateways() > 0, IfKnown(region.has_traffic(), Fixed(rate, 0)));
     };
-    rows.push_back({region.name(), absl::StrCat(region.version_in_force()), LiveHosts(region),
+    rows.push_back({region.name(), DescribeVersion(region), LiveHosts(region),
                     of_hosts(Lanes(region.spend())), Lanes(region.budget()),
                     of_hosts(Used(status, region.spend(), region.budget())), Figure(region.price()),
                     of_gateways(region.traffic().answers()), of_gateways(region.traffic().refusals()),

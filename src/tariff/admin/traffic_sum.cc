@@ -21,9 +21,16 @@ double Quantile(const std::vector<double>& counts, double share, double deadline
 
 }  // namespace
 
+double Refusals(const wire::ProductTraffic& report) {
+  double refusals = 0;
+  for (const auto& [reason, count] : report.refusals_by_reason()) refusals += count;
+  return refusals;
+}
+
 TrafficSum& TrafficSum::operator+=(const TrafficSum& other) {
   answers += other.answers;
   refusals += other.refusals;
+  unassigned_refusals += other.unassigned_refusals;
   for (const auto& [reason, rate] : other.by_reason) by_reason[reason] += rate;
   errors += other.errors;
   fallbacks += other.fallbacks;
@@ -36,6 +43,7 @@ wire::FleetStatus::Traffic TrafficSum::Describe(double deadline_ms) const {
   wire::FleetStatus::Traffic traffic;
   traffic.set_answers(answers);
   traffic.set_refusals(refusals);
+  traffic.set_unassigned_refusals(unassigned_refusals);
   for (const auto& [reason, rate] : by_reason)
     (*traffic.mutable_refusals_by_reason())[absl::AsciiStrToLower(v1::Refusal::Reason_Name(reason))] = rate;
   traffic.set_errors(errors);

@@ -15,6 +15,8 @@ double PerSecond(const Report& report) {
   return report.period_us() > 0 ? 1 / Seconds(Duration(report.period_us())) : 0;
 }
 
+double Refusals(const wire::ProductTraffic& report);
+
 // Gateways' reports of a region or a product, summed. Each figure is a second's.
 struct TrafficSum {
   template <class Report>
@@ -38,6 +40,7 @@ struct TrafficSum {
 
   double answers = 0;
   double refusals = 0;
+  double unassigned_refusals = 0;
   std::map<v1::Refusal::Reason, double> by_reason;
   double errors = 0;
   double fallbacks = 0;

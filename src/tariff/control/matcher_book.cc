@@ -118,8 +118,11 @@ void MatcherBook::NoteHosts(const wire::CellReport& report, Matcher& matcher) {
 }
 
 void MatcherBook::Prune(Time now, const Snapshot& snapshot) {
+  absl::flat_hash_set<std::string_view> heard;
   for (auto it = matchers_.begin(); it != matchers_.end();) {
     auto& [name, matcher] = *it;
+    if (now - matcher.at <= kFresh && !heard.insert(matcher.report.region()).second)
+      had_standby_.insert(matcher.report.region());
     const bool behind = matcher.report.version() < snapshot.state().change().version();
     matcher.behind_since = behind ? std::min(matcher.behind_since, now) : kNever;
     const wire::Census* row = FindCensus(snapshot.state(), matcher.report.region());
@@ -210,6 +213,7 @@ budget::Attendance MatcherBook::Attendance(Time now, const Snapshot& snapshot,
 }
 
 void MatcherBook::Fill(Time now, FleetView& view) const {
+  view.had_standby = had_standby_;
   for (const auto& [name, matcher] : matchers_) {
     if (!matcher.report.leaving() || now - matcher.at < kReportLife)
       view.matchers.push_back({&matcher.report, now - matcher.at});

@@ -74,6 +74,8 @@ class MatcherBook {
 
   std::map<std::string, Matcher> matchers_;
   std::map<std::string, Host> hosts_;
+  // As in `FleetView`. It outlasts the matchers, since a dead one is forgotten once its hosts have moved.
+  std::set<std::string> had_standby_;
 };
 
 }  // namespace tariff

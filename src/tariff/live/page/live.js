@@ -68,6 +68,22 @@ function listed(title, names) {
   return `${title}: ${names.slice(0, NAMES_SHOWN).join(", ")}${names.length > NAMES_SHOWN ? " and more" : ""}. `;
 }
 
+/** @param {import("./status").PowerCap} cap */
+function describeCap(cap) {
+  /** @param {string} word @param {string} seconds 0 for none */
+  const when = (word, seconds) =>
+    Number(seconds) ? ` ${word} ${new Date(1000 * Number(seconds)).toISOString().replace(".000", "")}` : "";
+  return `${cap.name} (${lanes(cap.lanes)} lanes for ${cap.region || "the fleet"}${when("from", cap.start)}${when("until", cap.end)})`;
+}
+
+/** @param {[string, import("./status").Rollout]} entry a product and its staged change or trial */
+function describeRollout([product, { step, share, region, trial_depth, summary, cause }]) {
+  const users = `${figure(100 * share)}% of users${step === "REGION" ? `, and most in ${region}` : ""}`;
+  const ended = `${step.toLowerCase().replace("_", " ")}${cause ? `, because ${cause}` : ""}`;
+  const state = step === "USERS" || step === "REGION" ? users : ended;
+  return `${trial_depth ? `a trial of ${trial_depth}` : summary} for ${product} (${state})`;
+}
+
 /** @param {Status} status */
 function notices(status) {
   const floors = status.price_floors.map((it) => `${it.region || "*"}/${it.hardware || "*"} at ${it.price}`);
@@ -78,6 +94,8 @@ function notices(status) {
     listed("Gateways whose traffic is unknown", unheard.map((it) => `${whole(it.silent_gateways)} in ${it.name}`)) +
     listed("Hosts whose spend is unknown", unknown.map((it) => `${whole(it.unknown_hosts)} in ${it.name}`)) +
     listed("Lanes stranded with silent hosts", stranded) +
+    listed("Caps", status.power_caps.map(describeCap)) +
+    listed("Staged", Object.entries(status.rollouts).map(describeRollout)) +
     listed("Pinned to", ofProducts(status, (it) => (it.pinned_depth && !it.shadow ? [it.pinned_depth] : []))) +
     listed("Shadow mode serves", ofProducts(status, (it) => (it.pinned_depth && it.shadow ? [it.pinned_depth] : []))) +
     listed("Slow hosts", status.slow_hosts.map((it) => it.name)) +
@@ -188,7 +206,8 @@ const isHeard = (region) => region.unknown_hosts === 0 && region.silent_gateways
 
 /** @param {Region} region */
 function versionTerm(region) {
-  const text = `${region.version_in_force} ${region.unknown_hosts > 0 ? "when last heard" : "in force"}`;
+  const heard = Math.max(Number(region.version_in_force), Number(region.version_last_heard));
+  const text = region.unknown_hosts > 0 ? `${heard} when last heard` : `${region.version_in_force} in force`;
   return term(region.name, text, region.in_force && isHeard(region) ? "" : "warn");
 }
 

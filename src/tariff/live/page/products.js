@@ -1,6 +1,6 @@
 // The table of products, which a fleet with only one does without. The address's fragment names the chosen one.
 
-import { byId, figure, fill, html, ifKnown, lanes, row, whole } from "./dom.js";
+import { atLeast, byId, figure, fill, html, ifKnown, lanes, row, whole } from "./dom.js";
 
 /** @typedef {import("./status").Status} Status */
 /** @typedef {import("./status").Product} Product */
@@ -38,6 +38,7 @@ function notes(status, { name, pinned_depth, shadow, disabled }) {
 /** @param {Status} status @param {Product} product */
 function productRow(status, product) {
   const { traffic } = product;
+  const partial = (status.traffic?.unassigned_refusals ?? 0) > 0;
   const name = html("a", "", product.name);
   name.setAttribute("href", `#${product.name}`);
   return row(
@@ -45,7 +46,7 @@ function productRow(status, product) {
     name,
     product.unserved ? html("span", "bad", "none") : whole(product.live_hosts),
     ifKnown(traffic?.answers, whole),
-    html("span", traffic?.refusals ? "bad" : "", ifKnown(traffic?.refusals, whole)),
+    html("span", traffic?.refusals ? "bad" : "", ifKnown(traffic?.refusals, (count) => atLeast(count, partial))),
     `${ifKnown(traffic?.p99_ms, whole)} / ${product.deadline_ms} ms`,
     ifKnown(product.worth, figure),
     ifKnown(product.spend, lanes),

@@ -4,6 +4,7 @@
 export interface Traffic {
   answers: number;
   refusals: number;
+  unassigned_refusals: number;
   p50_ms?: number;
   p99_ms?: number;
 }
@@ -26,6 +27,7 @@ export interface HardwareClass extends Pool {
 
 export interface Region extends Pool {
   version_in_force: string;
+  version_last_heard: string;
   in_force: boolean;
   budget: number;
   price: number;
@@ -64,7 +66,6 @@ export interface Laggard {
   name: string;
   silent: boolean;
   ahead: boolean;
- 
   version: string;
 }
 
@@ -80,6 +81,23 @@ export interface Product {
   pinned_depth: string;
   shadow: boolean;
   disabled: string[];
+}
+
+export interface Rollout {
+  step: "USERS" | "REGION" | "PROMOTED" | "ROLLED_BACK" | "ABORTED";
+  share: number;
+  region: string;
+  trial_depth: string;
+  summary: string;
+  cause: string;
+}
+
+export interface PowerCap {
+  name: string;
+  region: string;
+  lanes: number;
+  start: string;
+  end: string;
 }
 
 export interface Status {
@@ -113,6 +131,8 @@ export interface Status {
   learning?: Learning;
   drained: string[];
   disabled: string[];
+  rollouts: Record<string, Rollout>;
+  power_caps: PowerCap[];
   slow_hosts: { name: string }[];
   price_floors: { region: string; hardware: string; price: number }[];
 }

@@ -21,7 +21,7 @@ def part(text: str) -> slice:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="tools/results", description=__doc__)
     usual = [section.__name__ for section in USUAL]
-    parser.add_argument("--only", nargs="+", choices=SECTIONS, default=usual, help="default: the first four")
+    parser.add_argument("--only", nargs="+", choices=SECTIONS, default=usual, help="default: the first five")
     parser.add_argument("--real", action="store_true", help="run real processes, one run at a time")
     parser.add_argument("--seeds", type=int, choices=range(1, 11), default=3, help="for tables with ranges")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="simulations at once")

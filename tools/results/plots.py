@@ -91,15 +91,32 @@ def failure(path: Path, title: str, settings: dict[str, Any], results: dict[str,
     figure.savefig(path, dpi=90)
 
 
-def frontier(path: Path, title: str, curves: dict[str, dict[float, float]]) -> None:
-    figure = Figure(figsize=(7, 4.4), layout="constrained")
-    axes = figure.subplots()
-    for colour, (allocator, lifts) in zip(COLOURS, curves.items()):
-        percents = [100 * hosts for hosts in lifts]
-        axes.plot(percents, list(lifts.values()), color=colour, marker="o", markersize=4, label=allocator)
-        axes.axhline(lifts[1], color=colour, linewidth=0.7, linestyle=":")
-    axes.set(xlabel="hosts, % of the usual fleet", ylabel="worth of a request above the baseline's")
-    axes.set(title=title, xlim=(0, None), ylim=(0, None))
-    axes.legend(loc="lower right")
-    _tidy(axes)
+def _whole_fleet(result: Result, figure: Callable[[list[Row]], float]) -> dict[float, float]:
+    seconds: dict[int, list[Row]] = {}
+    for row in result.series:
+        seconds.setdefault(int(float(row["second"])), []).append(row)
+    return {second + 0.5: figure(rows) for second, rows in seconds.items() if second >= result.warmup_s}
+
+
+def cut(path: Path, title: str, settings: dict[str, Any], results: dict[str, Result]) -> None:
+    """A line for each allocator, through a scenario whose two events cut the budget and restore it."""
+    lift = _share(lambda row: float(row["worth"]) - float(row["baseline_worth"]), "baseline_worth", 0)
+    panels: dict[str, Callable[[list[Row]], float]] = {
+        "quality above the baseline's, %\n(weighted by value)": lambda rows: 100 * lift(rows),
+        "lane time spent, %": _mean("spend", 100),
+    }
+    start, end = (event["at_s"] for event in settings["events"])
+    figure = Figure(figsize=(8, 4.6), layout="constrained")
+    grid = figure.subplots(len(panels), sharex=True, height_ratios=[2, 1])
+    for axes, (label, measure) in zip(grid, panels.items()):
+        axes.axvspan(start, end, color="#f1f1f1", zorder=0)
+        for colour, (allocator, result) in zip(COLOURS, results.items()):
+            course = _whole_fleet(result, measure)
+            axes.plot(list(course), list(course.values()), color=colour, linewidth=2, label=allocator)
+        axes.set(ylabel=label, ylim=(0, 1.1 * axes.get_ylim()[1]))
+        _tidy(axes)
+    grid[0].text((start + end) / 2, 0.93 * grid[0].get_ylim()[1], "budget halved", ha="center")
+    grid[0].legend(loc="lower left")
+    grid[0].set_title(title)
+    grid[-1].set_xlabel("seconds")
     figure.savefig(path, dpi=100)

@@ -22,7 +22,9 @@ FAILURE_FIGURES = {
     "fleet_spend_peak": "fleet spend peak",
 }
 SPEND_FIGURES = ["region_spend_peak", "region_spend_low", "host_spend_low"]
-FLEET_SIZES = [0.4, 0.6, 0.8, 1, 1.4, 2]  # each leaves whole numbers of hosts
+SAVED_ON = ["steady", "budget_cut", "region_loss"]
+SAVED_AGAINST = ["fixed", "dcaf", "simple"]
+FLEET_SIZES = [0.2, 0.4, 0.6, 0.8, 1]  # each leaves whole numbers of hosts
 SETTINGS = {
     "simple": [f"{backlog}:{gain}" for backlog in (0.25, 0.3, 0.35, 0.4) for gain in (2, 4, 8, 16)],
     "fixed": ["0.9", "0.95", "1", "1.05", "1.1", "1.2"],
@@ -130,52 +132,50 @@ def rivals(bench: Bench) -> Section:
     return _comparison(bench, ["tariff", *RIVALS, "naive", *ABLATIONS])
 
 
-def hosts_needed(lifts: dict[float, float], wanted: float) -> str:
+def share_of_hosts_needed(lifts: dict[float, float], wanted: float) -> float:
     """The curve is concave, so a straight line between its points errs towards more hosts."""
     if lifts[min(lifts)] >= wanted:
-        return f"under {min(lifts):.0%}"
+        return min(lifts)
     for (fewer, less), (more, most) in pairwise(lifts.items()):
         if less < wanted <= most:
-            return f"{fewer + (more - fewer) * (wanted - less) / (most - less):.0%}"
-    return f"over {max(lifts):.0%}"
+            return fewer + (more - fewer) * (wanted - less) / (most - less)
+    raise SystemExit("a rival beats Tariff's largest fleet, so add a larger one to FLEET_SIZES")
 
 
-def _sized(bench: Bench, allocator: str, hosts: float, seed: int) -> Run:
-    return Run("steady", seed, allocator, () if hosts == 1 else ("--hosts", str(hosts)), bench.real)
+def savings(bench: Bench) -> Section:
+    def sized(scenario: str, seed: int) -> dict[float, Run]:
+        flags = {size: () if size == 1 else ("--hosts", str(size)) for size in FLEET_SIZES}
+        return {size: Run(scenario, seed, "tariff", flags[size], bench.real) for size in FLEET_SIZES}
+
+    def saved(rival: Run) -> int:
+        hosts = sum(sum(region["hosts"].values()) for region in rival.settings()["regions"].values())
+        lifts = {size: bench.runner[run].lift for size, run in sized(rival.scenario, rival.seed).items()}
+        return round(hosts * (1 - share_of_hosts_needed(lifts, bench.runner[rival].lift)))
+
+    def cell(scenario: str, rival: str) -> str:
+        return ", ".join(str(saved(run)) for run in bench.each_seed(bench.run(scenario, rival)))
+
+    def write() -> str:
+        rows = ([f"`{name}`", *(cell(name, rival) for rival in SAVED_AGAINST)] for name in SAVED_ON)
+        return table(["hosts saved, by seed", *(f"against `{rival}`" for rival in SAVED_AGAINST)], rows)
+
+    own = (run for name in SAVED_ON for seed in bench.seeds for run in sized(name, seed).values())
+    others = (bench.each_seed(bench.run(name, rival)) for name in SAVED_ON for rival in SAVED_AGAINST)
+    return Section([*own, *chain(*others)], write)
 
 
-def compute(bench: Bench) -> Section:
-    curves = {
-        name: {size: _sized(bench, name, size, bench.seeds[0]) for size in FLEET_SIZES}
-        for name in ["tariff", *RIVALS]
-    }
-    own = [{size: _sized(bench, "tariff", size, seed) for size in FLEET_SIZES} for seed in bench.seeds]
-    full = {name: [_sized(bench, name, 1, seed) for seed in bench.seeds] for name in RIVALS}
-
-    def needed(rival: str, worth: Callable[[Result], float]) -> str:
-        return ", ".join(
-            hosts_needed({size: worth(bench.runner[run]) for size, run in curve.items()}, result.lift)
-            for curve, result in zip(own, bench.results(full[rival]))
-        )
+def cut(bench: Bench) -> Section:
+    runs = {"Tariff": bench.run("budget_cut"), "the best fixed depth": bench.run("budget_cut", "fixed")}
 
     def write() -> str:
         import plots  # so that a machine which only makes runs needs no Matplotlib
 
-        lifts = {
-            name: {size: bench.runner[run].lift for size, run in runs.items()}
-            for name, runs in curves.items()
-        }
-        title = f"Worth against compute on steady ({bench.kind})"
-        plots.frontier(bench.figures / "compute.png", title, lifts)
-        rows = (
-            [f"`{name}`", needed(name, lambda run: run.lift), needed(name, lambda run: run.lift / run.share)]
-            for name in RIVALS
-        )
-        header = ["for the worth of", "Tariff needs this share of the hosts, by seed", "the optimum needs"]
-        return f"{bench.image('compute', 'Worth against compute')}\n\n{table(header, rows)}"
+        results = {label: bench.runner[run] for label, run in runs.items()}
+        title = f"100 hosts through a budget cut ({bench.kind})"
+        plots.cut(bench.figures / "budget_cut.png", title, runs["Tariff"].settings(), results)
+        return bench.image("budget_cut", "Quality and latency through a budget cut")
 
-    sized = (run for curve in [*curves.values(), *own] for run in curve.values())
-    return Section([*sized, *chain(*full.values())], write)
+    return Section(list(runs.values()), write)
 
 
 def failures(bench: Bench) -> Section:
@@ -250,5 +250,5 @@ def real(bench: Bench) -> Section:
     return _summary(bench, cases)
 
 
-USUAL: list[Callable[[Bench], Section]] = [rivals, scenarios, compute, failures]
+USUAL: list[Callable[[Bench], Section]] = [savings, cut, rivals, scenarios, failures]
 SECTIONS = {section.__name__: section for section in [*USUAL, real, herd, real_herd, tuning]}

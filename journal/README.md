@@ -16,4 +16,4 @@ its fix and its test.
 | the lab | [the simulator](simulator.md), [the checker](checker.md), [the check from outside](outside-check.md), [a check of the faster request path](check-of-the-request-path.md), [a check of leases, caps and staging](check-of-leases.md), [a check of callers, outcomes and clocks](check-of-callers.md), [a check after the last fixes](check-of-the-record.md), [a review of the tests](review-of-tests.md), [real networks](real-network.md), [a busy machine](measuring-on-a-busy-machine.md), [stand-ins](stand-ins.md), [rivals](rival-allocators.md), [the results of 0.1.0](results-of-0.1.0.md), [what if](what-if.md), [products, handoffs and caches](platform-lab.md) |
 | watching | [true reports](true-reports.md), [seeing why, and usage](seeing-why.md) |
 | building | [packaging and CI](packaging.md), [Kubernetes](kubernetes.md) |
-| the manual | [a first reading](first-reading.md); from earlier manuals: [figures](earlier-figures.md), [thresholds](thresholds.md), [details of the lab](lab-details.md), [fine print](fine-print.md) |
+| the manual | [a first reading](first-reading.md); from earlier manuals: [figures](earlier-figures.md), [figures from before 0.5.0](figures-before-0.5.0.md), [thresholds](thresholds.md), [details of the lab](lab-details.md), [fine print](fine-print.md) |

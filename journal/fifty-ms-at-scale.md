@@ -28,7 +28,7 @@ At 3,100 a second, which is more usual, a host's request costs over twice as muc
 
 ## Twelve machines
 
-[The results](../docs/results.md#six-sites-at-50-ms) have the only run. It used a Clang build from before that change to shards. The routes kept TCP's default first window, and callers shared the nodes' machines.
+[The results](figures-before-0.5.0.md#six-sites-at-50-ms) have the only run. It used a Clang build from before that change to shards. The routes kept TCP's default first window, and callers shared the nodes' machines.
 
 | seconds | what happens | refused |
 | --- | --- | --- |

@@ -62,7 +62,7 @@ Replayed on the example's table of NDCG, with made-up costs and price noise, 16 
 The first form gave those levels a prior worth one sample. That let 2% of the misfit through, as much as the overlap held, and a test with a known answer was off by 1.
 
 On the running example, the first learner got 0.360 and 0.350 at 400 and 800 requests a second, against 0.365 and 0.363 for the best pin, which in that run still fitted at 800.
-[The manual](../docs/results.md#movielens) has today's figures, which also have a later scheduler. With 12,000 outcomes one run in three is still under the best pin. In the replay, more exploration
+[The manual](figures-before-0.5.0.md#movielens) has today's figures, which also have a later scheduler. With 12,000 outcomes one run in three is still under the best pin. In the replay, more exploration
 did not mend that (worst seed 0.353 against 0.352), and four times the outcomes did (0.366).
 
 ## What it cost

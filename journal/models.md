@@ -45,7 +45,7 @@ it serve only depths with just that many items. A baseline's list can still grow
 
 ## What a host adds
 
-[The results](../docs/results.md#model-files) miss the aim of 15%. For the smaller network, by sampling:
+[The results](figures-before-0.5.0.md#model-files) miss the aim of 15%. For the smaller network, by sampling:
 
 | share of the host's time | 3,000 requests a second | 30 |
 | --- | --- | --- |
@@ -64,7 +64,7 @@ pause clock's thread made 129 of about 290 wake-ups a second. It now ticks only 
 
 The graphs hold the catalogue, so a request is 600 ids and the movies seen. Their NDCG at the deepest pin, 0.373, is what the Python ranker gave at the same rate.
 
-Three runs at 1,600 requests a second, on four shared cores, are left out of [the results](../docs/results.md#movielens). Their hosts seemed to spend 1.4 to 1.5 lanes of a budget
+Three runs at 1,600 requests a second, on four shared cores, are left out of [the results](figures-before-0.5.0.md#movielens). Their hosts seemed to spend 1.4 to 1.5 lanes of a budget
 of one, and Tariff led by 0.004 to 0.006. We take it that the Python client fell behind, since on twelve cores the spend was 1.0. The script now says when it does. In the runs that count, Tariff
 is behind at that rate: the 20-item depth just fits, and Tariff leaves a fifth of the requests below it while it gives 3 to 6% the next one. That looks like the known [gap in the demand](real-hosts.md#a-gap-in-the-demand).
 

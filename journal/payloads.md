@@ -3,7 +3,7 @@
 ## The problem
 
 A payload crosses three TLS hops. A caller at 2,500 requests a second of 256 KiB got nothing in time. The target was a gateway and a matcher at half of
-HAProxy's processor time, with 2 and 32 KiB, and at most 2 ms added. **It is missed**: [the table](../docs/results.md#the-cost-of-a-request) has 0.52 to 0.71 at that latency.
+HAProxy's processor time, with 2 and 32 KiB, and at most 2 ms added. **It is missed**: [the table](figures-before-0.5.0.md#the-cost-of-a-request) has 0.52 to 0.71 at that latency.
 
 ## The roofline
 

@@ -108,7 +108,7 @@ With six fleets at once they [refused up to 399](failure-tests.md#real-runs-on-m
 ## Herding on old prices
 
 With 4,000 simulated gateways, and ten times the hosts and traffic, in windows of 1 s.
-[The results](../docs/results.md#herding-on-old-prices) explain the columns.
+[The results](figures-before-0.5.0.md#herding-on-old-prices) explain the columns.
 
 *Simulated. Commit 946c002, seed 201.*
 

@@ -1,7 +1,7 @@
 # Speed against 0.3.0
 
 The changes for [fast hosts](feeding-fast-hosts.md), [due times](due-times.md), [turns](turns.md) and [open requests](request-costs.md) were developed in the simulator and on a
-busy machine. This entry times them together against the release, on a quieter one. [The results](../docs/results.md#fast-hosts) sum it up.
+busy machine. This entry times them together against the release, on a quieter one. [The results](figures-before-0.5.0.md#fast-hosts) sum it up.
 
 ## Method
 

@@ -110,13 +110,13 @@ def cut(path: Path, title: str, settings: dict[str, Any], results: dict[str, Res
     grid = figure.subplots(len(panels), sharex=True, height_ratios=[2, 1])
     for axes, (label, measure) in zip(grid, panels.items()):
         axes.axvspan(start, end, color="#f1f1f1", zorder=0)
-        for colour, (allocator, result) in zip(COLOURS, results.items()):
+        for colour, style, (allocator, result) in zip(COLOURS, ("-", "--"), results.items()):
             course = _whole_fleet(result, measure)
-            axes.plot(list(course), list(course.values()), color=colour, linewidth=2, label=allocator)
+            axes.plot(list(course), list(course.values()), style, color=colour, linewidth=2, label=allocator)
         axes.set(ylabel=label, ylim=(0, 1.1 * axes.get_ylim()[1]))
         _tidy(axes)
     grid[0].text((start + end) / 2, 0.93 * grid[0].get_ylim()[1], "budget halved", ha="center")
-    grid[0].legend(loc="lower left")
+    grid[0].legend(loc="lower left", ncols=2)
     grid[0].set_title(title)
     grid[-1].set_xlabel("seconds")
     figure.savefig(path, dpi=100)

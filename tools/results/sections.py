@@ -165,7 +165,7 @@ def savings(bench: Bench) -> Section:
 
 
 def cut(bench: Bench) -> Section:
-    runs = {"Tariff": bench.run("budget_cut"), "the best fixed depth": bench.run("budget_cut", "fixed")}
+    runs = {"Tariff": bench.run("budget_cut"), "a fixed depth": bench.run("budget_cut", "fixed")}
 
     def write() -> str:
         import plots  # so that a machine which only makes runs needs no Matplotlib

@@ -173,7 +173,7 @@ def cut(bench: Bench) -> Section:
         results = {label: bench.runner[run] for label, run in runs.items()}
         title = f"100 hosts through a budget cut ({bench.kind})"
         plots.cut(bench.figures / "budget_cut.png", title, runs["Tariff"].settings(), results)
-        return bench.image("budget_cut", "Quality and latency through a budget cut")
+        return bench.image("budget_cut", "Quality and spend through a budget cut")
 
     return Section(list(runs.values()), write)
 

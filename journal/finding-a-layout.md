@@ -1,5 +1,7 @@
 # Finding a model's layout
 
+This search has been replaced by [a declaration](declaring-a-model.md). Commit b36ad3ce has it.
+
 A model with two open dimensions runs with its items along either one. The wrong choice gives it lists of one, or a copy of its history for each item, and no error says so.
 The host chose the axis along which an item's score differed from its score alone. Each fix for one misread model had misread another.
 

@@ -117,4 +117,5 @@ def export(model: Model, scorers: Collection[str], products: Collection[str], fo
         for product in products:
             manifest += [f"[products.{product}.scorers.{scorer}]"]
             manifest += [f'file = "{scorer}.onnx"', 'inputs.movie = "$id"', "listwise = false"]
+            manifest += ['dims = { movie = ["items"], seen = ["batch", "length"], output = ["items", 1] }']
     (folder / "models.toml").write_text("\n".join(manifest) + "\n")

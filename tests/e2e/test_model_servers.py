@@ -1,6 +1,8 @@
 """`tariff-host --models` against a server written from the Open Inference Protocol's specification."""
 
 import importlib
+import itertools
+import re
 import signal
 import struct
 import subprocess
@@ -8,6 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from http.client import HTTPConnection
 from pathlib import Path
 
 import grpc
@@ -19,6 +22,7 @@ from known_bug import known_bug, promise
 from model_fleet import ONE_SCORER, TWO_SCORERS, ModelFleet, api  # noqa: F401
 
 LARGEST_BATCH = 100
+DECLARED = 'dims = { x = ["items", 2], text = ["items"], output = ["items", 1] }\nlistwise = false'
 REQUEST = {"ids": [7, 8, 9], "x": [1.0, 0.0, 3.0, 1.0, 2.0, 5.0], "text": ["abcd", "", "é"]}
 SCORES = {7: 2 + 4, 8: 5 + 0, 9: -1 + 2}
 
@@ -117,8 +121,8 @@ class Server:
     def stop(self):
         self._server.stop(0).wait()
 
-    def scorer(self, name, keys=f"batch_items = {LARGEST_BATCH}"):
-        return f'[scorers.{name}]\nserver = "{self._address}"\n{keys}\n'
+    def scorer(self, name, keys=f"batch_items = {LARGEST_BATCH}", declared=DECLARED):
+        return f'[scorers.{name}]\nserver = "{self._address}"\n{declared}\n{keys}\n'
 
 
 @pytest.fixture
@@ -403,6 +407,57 @@ def test_a_model_that_does_not_fit_fails_at_the_start(shop, server, keys, cause)
     shop.describe(server.scorer("first", keys))
     assert shop.spawn_host(0, BIN / "tariff-host", "--models", shop.models).wait(timeout=60) != 0
     assert cause in shop.host_log(0)
+
+
+def test_a_served_model_is_declared_as_a_file_is(shop, server):
+    shop.describe(server.scorer("first", declared=""))
+    assert shop.spawn_host(0, BIN / "tariff-host", "--models", shop.models).wait(timeout=60) != 0
+    lines = 'dims.x = ["?", 2]', 'dims.text = ["?"]', 'dims.output = ["items", 1]', 'listwise = "?"'
+    assert all(f"\n{line}" in shop.host_log(0) for line in lines)
+    assert not server.texts
+
+
+BUSY = [(grpc.StatusCode.RESOURCE_EXHAUSTED, "busy"),
+        (grpc.StatusCode.UNAVAILABLE, "Exceeds maximum queue size")]
+
+
+@pytest.mark.parametrize("code, text", BUSY)
+def test_a_busy_server_loads_and_makes_no_request_malformed(shop, server, code, text):
+    """It takes only made-up items, and of those every other call."""
+    turns = itertools.cycle([True, False])
+    server.on_call = lambda _, texts, context: (b"abcd" in texts or next(turns)) and context.abort(code, text)
+    shop.describe(server.scorer("first"))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    assert all(shop.call(**REQUEST).HasField("refusal") for _ in range(5))
+    server.on_call = lambda *_: None
+    wait_for(lambda: shop.call(**REQUEST).HasField("answer"))
+
+
+@pytest.mark.parametrize("code, text", [*BUSY, (grpc.StatusCode.UNAVAILABLE, "shedding")])
+def test_a_host_does_not_repeat_a_call_that_its_server_turns_away(shop, server, code, text):
+    shop.describe(server.scorer("first", f'batch_items = {LARGEST_BATCH}\nversion = "3"'))
+    shop.start_with(ONE_SCORER, "--http", f"{shop.ip}:7440")
+    shop.await_ready()
+
+    def hosts_calls():
+        with closing(HTTPConnection(shop.ip, 7440, timeout=10)) as connection:
+            connection.request("GET", "/metrics")
+            return int(re.search(rb"\ntariff_host_calls_total\S* (\d+)", connection.getresponse().read())[1])
+
+    # Each lane has a connection once it has made a call.
+    assert [shop.scores(**REQUEST) for _ in range(20)] == [SCORES] * 20
+    calls, before = [], hosts_calls()
+    server.on_call = lambda _, texts, call: b"abcd" in texts and (calls.append(1) or call.abort(code, text))
+    assert shop.call(**REQUEST).HasField("refusal")
+    assert 0 < len(calls) <= hosts_calls() - before
+
+
+def test_a_call_that_is_too_large_for_its_server_is_its_requests_error(shop, server):
+    shop.describe(server.scorer("first"))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    assert "larger than max" in shop.error(range(50), {"text": ["a" * 100_000], "x": [1, 1]})
 
 
 def test_lanes_take_turns_at_a_server(shop, server):

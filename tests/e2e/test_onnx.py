@@ -7,7 +7,7 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import contextmanager, suppress
 
 import grpc
 import numpy as np
@@ -16,51 +16,13 @@ from pytest import approx
 
 from harness import BIN, ROOT, loopback_address, wait_for
 from known_bug import known_bug, promise
-from model_fleet import ONE_SCORER, TWO_SCORERS, ModelFleet, api  # noqa: F401
+from model_fleet import TWO_SCORERS, api  # noqa: F401
+from onnx_fleet import FIRST, LOADED, declare, dims, models, refusal_of, serve, shop, switch  # noqa: F401
+from onnx_models import WEIGHTS, T
 
-if not (BIN / "tariff-host-onnx").exists() and not os.environ.get("CI"):
-    pytest.skip("needs `make onnx`", allow_module_level=True)
-if not os.environ.get("CI"):
-    pytest.importorskip("onnx")
-
-import onnx_models as models  # noqa: E402
-from onnx_models import WEIGHTS, T  # noqa: E402
-
-FIRST = '[scorers.first]\nfile = "first.onnx"\n'
 SECOND = '[scorers.second]\nfile = "second.onnx"\n'
-LOADED = "is loaded"
 IDS, X = [7, 8, 9], [1.0, 0.0, 3.0, 1.0, 2.0, 5.0]
 LINEAR = {7: 2, 8: 5, 9: -1}
-
-
-@pytest.fixture
-def shop(tmp_path, api):  # noqa: F811
-    with closing(ModelFleet(tmp_path, api)) as fleet:
-        yield fleet
-
-
-def serve(fleet, first, keys="", depths=ONE_SCORER, external=False):
-    models.save(first, fleet.models / "first.onnx", external)
-    fleet.describe(FIRST + keys)
-    host = fleet.start_with(depths)
-    fleet.await_ready()
-    return host
-
-
-@pytest.fixture(scope="module")
-def switch(tmp_path_factory, api):  # noqa: F811
-    """Gives one long-lived fleet another model, and returns the fleet once it serves that."""
-    with closing(ModelFleet(tmp_path_factory.mktemp("switch"), api)) as fleet:
-        serve(fleet, models.linear())
-
-        def to(model, keys=""):
-            loads = fleet.host_log(0).count(LOADED)
-            models.save(model, fleet.models / f"{loads}.onnx")
-            fleet.describe(f'[scorers.first]\nfile = "{loads}.onnx"\n{keys}')
-            fleet.await_log(LOADED, loads + 1)
-            return fleet
-
-        yield to
 
 
 def test_the_manual_leads_from_a_file_to_an_answer(tmp_path):
@@ -88,7 +50,10 @@ def test_the_manual_leads_from_a_file_to_an_answer(tmp_path):
     {"kind": T.DOUBLE}, {"kind": T.FLOAT16}, {"kind": T.INT64}, {"kind": T.INT32},
 ], ids=str)
 def test_any_batch_dimension_type_and_form_of_output_gives_the_same_scores(switch, options):
-    fleet = switch(models.linear(**options))
+    model = models.linear(**options)
+    keys = dims(model, x=["n", "width"], output=["n"] + [1] * (options.get("weights", WEIGHTS).ndim - 1))
+    keys += "sample.x = [1, 2]\nlistwise = false"
+    fleet = switch(model, keys if {"rows", "width"} & set(options) else "")
     assert fleet.scores(IDS, x=X) == fleet.scores(IDS, x=list(map(int, X))) == LINEAR
 
 
@@ -104,8 +69,8 @@ def test_a_column_picks_one_of_several_heads(switch):
     assert switch(heads, "column = 2").scores(IDS, x=X) == LINEAR
 
 
-def test_an_input_for_the_whole_list_comes_from_the_context(switch):
-    fleet = switch(models.two_towers())
+def test_an_input_for_the_whole_list_comes_from_the_context(declare):
+    fleet = declare(models.two_towers())
     assert fleet.scores(IDS, {"user": [2.0, -1.0]}, x=X) == LINEAR
     assert "'user' must be context" in fleet.error([1], x=[1, 2], user=[1, 2])
 
@@ -141,8 +106,8 @@ def test_a_whole_number_never_rounds_and_a_real_one_may(switch, kind, most):
 
 @pytest.mark.parametrize("operator, score", [("Div", 3), ("Mod", 1)])
 @pytest.mark.parametrize("kind, divisor", [(T.INT64, "n"), (T.INT32, "n"), (T.INT64, 1)])
-def test_a_division_by_zero_is_its_requests_error(switch, operator, score, kind, divisor):
-    fleet = switch(models.quotient(operator, kind, divisor), "sample.by = 1")
+def test_a_division_by_zero_is_its_requests_error(declare, operator, score, kind, divisor):
+    fleet = declare(models.quotient(operator, kind, divisor), "sample.by = 1")
     if platform.machine() == "x86_64":
         for ids in ([7], IDS):
             assert "by zero" in fleet.error(ids, {"x": [7], "by": [0]})
@@ -164,57 +129,60 @@ def test_a_division_by_zero_is_its_requests_error(switch, operator, score, kind,
     (["b", "n", 2], [2, 2], ["b", "n"], [1, -1], 4),
     ([1, "n", 2], ["h"], [1, "n"], [1, -1], 5),
 ], ids=str)
-def test_a_list_and_its_context_fill_inputs_of_any_layout(switch, items, user, scores, reshaped, history):
-    fleet = switch(models.above_the_mean(items, user, scores, reshaped), "listwise = true")
+def test_a_list_and_its_context_fill_inputs_of_any_layout(declare, items, user, scores, reshaped, history):
+    fixed = {"x": [1, "n", 2], "output": [1, "n"]} if items[1] == 3 else {}
+    model = models.above_the_mean(items, user, scores, reshaped)
+    fleet = declare(model, "listwise = true", **(fixed if scores else {"output": ["n"]}))
     expected = {item: score - 2 + history for item, score in LINEAR.items()}
     assert fleet.scores(IDS, {"user": [1.0] * history}, x=X) == expected
 
 
 @pytest.mark.parametrize("axes", [["list", "item"], ["item", "list"]], ids=str)
-def test_a_lists_items_may_come_before_or_after_its_batch(switch, axes):
-    fleet = switch(models.product_with_the_mean(axes), 'inputs.x = "$id"\nlistwise = true')
+def test_a_lists_items_may_come_before_or_after_its_batch(declare, axes):
+    fleet = declare(models.product_with_the_mean(axes), 'inputs.x = "$id"\nlistwise = true')
     assert fleet.scores(IDS) == {7: 56, 8: 64, 9: 72}
 
 
 @pytest.mark.parametrize("keys", ["listwise = false", "listwise = true"])
-def test_a_history_and_its_weights_share_a_length_of_their_own(switch, keys):
+def test_a_history_and_its_weights_share_a_length_of_their_own(declare, keys):
     nodes = [models.node("Mul", ["seen", "weight"], ["each"]),
              models.node("ReduceSum", ["each", "one"], ["sum"]), models.node("Add", ["x", "sum"], ["y"])]
     inputs = [(name, T.FLOAT, ["b", length]) for name, length in (("x", "n"), ("seen", "h"), ("weight", "h"))]
-    fleet = switch(models.model(nodes, inputs, [("y", T.FLOAT, ["b", "n"])], one=[1]), keys)
+    fleet = declare(models.model(nodes, inputs, [("y", T.FLOAT, ["b", "n"])], one=[1]), keys)
     for length in (1, 5):
         context = {"seen": [2] * length, "weight": [0.5] * length}
         assert fleet.scores(IDS, context, x=IDS) == {item: item + length for item in IDS}
 
 
 @pytest.mark.parametrize("items, length, keys",
-                         [("n", "h", ""), (None, None, ""), ("n", "h", "batch_items = 2")])
-def test_a_history_is_not_repeated_though_made_up_ids_are_only_padding(switch, items, length, keys):
+                         [("n", "h", ""), (None, None, ""), ("n", "h", "batch_items = 2\nlistwise = false")])
+def test_a_history_is_not_repeated_though_made_up_ids_are_only_padding(declare, items, length, keys):
     nodes = [models.node("Gather", ["table", "seen"], ["each"]), models.node("ReduceSum", ["each"], ["sum"]),
              models.node("Add", ["x", "sum"], ["y"])]
     ports = [("x", T.FLOAT, [items]), ("seen", T.INT64, [length])], [("y", T.FLOAT, [items])]
-    fleet = switch(models.model(nodes, *ports, table=np.array([0, 0, 1], np.float32)), keys)
+    fleet = declare(models.model(nodes, *ports, table=np.array([0, 0, 1], np.float32)), keys,
+                    x=["n"], seen=["h"], output=["n"])
     for count in (1, 5):
         assert fleet.scores(IDS, {"seen": [2] * count}, x=IDS) == {item: item + count for item in IDS}
 
 
 @pytest.mark.parametrize("users, keys", [("n", ""), ("u", ""), ("n", "sample.user = [0, 0]")])
-def test_a_context_is_repeated_for_a_model_whose_rows_are_independent(switch, users, keys):
+def test_a_context_is_repeated_for_a_model_whose_rows_are_independent(declare, users, keys):
     nodes = [models.node("Gemm", ["x", "user"], ["all"], transB=1), models.node("EyeLike", ["all"], ["eye"]),
              models.node("Mul", ["all", "eye"], ["own"]), models.node("ReduceSum", ["own", "one"], ["y"])]
     inputs = [("user", T.FLOAT, [users, 2]), ("x", T.FLOAT, ["n", 2])]
-    fleet = switch(models.model(nodes, inputs, [("y", T.FLOAT, ["n", 1])], one=[1]), keys)
+    fleet = declare(models.model(nodes, inputs, [("y", T.FLOAT, ["n", 1])], one=[1]), keys, user=["n", 2])
     assert fleet.scores(IDS, {"user": [2.0, -1.0]}, x=X) == LINEAR
 
 
-def test_a_model_whose_items_come_first_gets_whole_lists_though_it_has_a_sample(switch):
-    fleet = switch(models.product_with_the_mean(["item", "list"]), "sample.x = 1\nlistwise = true")
+def test_a_model_whose_items_come_first_gets_whole_lists_though_it_has_a_sample(declare):
+    fleet = declare(models.product_with_the_mean(["item", "list"]), "sample.x = 1\nlistwise = true")
     assert fleet.scores(IDS, x=IDS) == {7: 56, 8: 64, 9: 72}
 
 
 @pytest.mark.parametrize("axes", [["list", "item"], ["item", "list"]], ids=str)
 @pytest.mark.parametrize("flat", [False, True])
-def test_lists_are_whole_though_only_some_values_show_their_effect(switch, axes, flat):
+def test_lists_are_whole_though_only_some_values_show_their_effect(declare, axes, flat):
     """An item gains the user's number, and whatever its list's items have above 5."""
     nodes = [models.node("Sub", ["x", "five"], ["less"]), models.node("Relu", ["less"], ["above"]),
              models.node("ReduceSum", ["above", "axis"], ["sum"]),
@@ -223,20 +191,20 @@ def test_lists_are_whole_though_only_some_values_show_their_effect(switch, axes,
     inputs = [("x", T.FLOAT, axes), ("user", T.FLOAT, [1 if it == "item" else it for it in axes])]
     model = models.model(nodes, inputs, [("y", T.FLOAT, ["rows"] if flat else axes)], five=np.float32(5),
                          axis=[axes.index("item")], shape=[-1] if flat else [0, 0])
-    fleet = switch(model, "listwise = true")
+    fleet = declare(model, "listwise = true")
     for _ in range(2):
         assert fleet.scores(IDS, {"user": [10]}, x=[1, 2, 3]) == {7: 11, 8: 12, 9: 13}
         assert fleet.scores([7], {"user": [10]}, x=[7]) == {7: 19}
         assert fleet.scores(IDS, {"user": [10]}, x=[1, 2, 9]) == {7: 15, 8: 16, 9: 23}
 
 
-def test_a_history_is_not_repeated_to_try_the_other_layout(switch):
+def test_a_history_is_not_repeated_to_try_the_other_layout(declare):
     """The model counts on one list a run, and made-up ids add nothing."""
     nodes = [models.node("Sub", ["seen", "five"], ["less"]), models.node("Relu", ["less"], ["above"]),
              models.node("ReduceSum", ["above"], ["sum"]), models.node("Add", ["x", "sum"], ["y"])]
     inputs = [("x", T.FLOAT, ["list", "item"]), ("seen", T.FLOAT, ["list", "length"])]
     model = models.model(nodes, inputs, [("y", T.FLOAT, ["list", "item"])], five=np.float32(5))
-    fleet = switch(model, "listwise = true")
+    fleet = declare(model, "listwise = true")
     assert fleet.scores(IDS, {"seen": [10, 10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
 
 
@@ -262,16 +230,16 @@ def with_a_history(items, seen, effect=False, pooled=None):
     (["n", "b"], ["b", "h"], True, 1, "listwise = true"),
     (["n", "b"], ["b", 3], True, 1, "listwise = true"),
 ], ids=str)
-def test_a_list_is_whole_and_its_history_comes_once_wherever_the_batch_is(switch, items, seen, effect, pooled,
-                                                                          keys):
-    fleet = switch(with_a_history(items, seen, effect, pooled), keys)
+def test_a_list_is_whole_and_its_history_comes_once_wherever_the_batch_is(
+        declare, items, seen, effect, pooled, keys):
+    fleet = declare(with_a_history(items, seen, effect, pooled), keys)
     for history in [[2, 2, 1]] + [[2], [2, 1]] * ("h" in seen):
         expected = {item: item + 2 * sum(history) + effect * sum(IDS) for item in IDS}
         assert fleet.scores(IDS, {"seen": history}, x=IDS) == expected
 
 
 @pytest.mark.parametrize("items", [["n", 1], ["b", "h"]], ids=str)
-def test_a_history_shares_its_batch_with_a_user(switch, items):
+def test_a_history_shares_its_batch_with_a_user(declare, items):
     """Some exports give all inputs the same names of dimensions."""
     nodes = [models.node("ReduceMax", ["seen"], ["most"], axes=[1]),
              models.node("Concat", ["user", "most"], ["tower"], axis=1),
@@ -279,88 +247,92 @@ def test_a_history_shares_its_batch_with_a_user(switch, items):
              models.node("ReduceMax", ["x"], ["own"], axes=[1], keepdims=0),
              models.node("Add", ["own", "sum"], ["y"])]
     inputs = [("x", T.FLOAT, items), ("user", T.FLOAT, ["b", 1]), ("seen", T.FLOAT, ["b", "h"])]
-    fleet = switch(models.model(nodes, inputs, [("y", T.FLOAT, items[:1])]), "listwise = true")
+    fleet = declare(models.model(nodes, inputs, [("y", T.FLOAT, items[:1])]), "listwise = true",
+                    x=["n", "width"], output=["n"])
     assert fleet.scores(IDS, {"user": [10], "seen": [1, 2]}, x=IDS) == {7: 19, 8: 20, 9: 21}
 
 
 @pytest.mark.parametrize("items, history", [(["b", "n"], ["b", "h"]), (["n"], ["h"])], ids=str)
-def test_a_sample_may_hold_a_whole_history(switch, items, history):
+def test_a_sample_may_hold_a_whole_history(declare, items, history):
     nodes = [models.node("ReduceSum", ["seen", "last"], ["sum"]), models.node("Add", ["x", "sum"], ["y"])]
     ports = [("x", T.FLOAT, items), ("seen", T.FLOAT, history)], [("y", T.FLOAT, items)]
-    fleet = switch(models.model(nodes, *ports, last=[-1]), "listwise = true\nsample.seen = [1, 5, 0]")
+    fleet = declare(models.model(nodes, *ports, last=[-1]), "listwise = true\nsample.seen = [1, 5, 0]")
     assert fleet.scores(IDS, {"seen": [4, 6]}, x=IDS) == {7: 17, 8: 18, 9: 19}
 
 
-def test_a_listwise_model_may_fix_a_batch_that_comes_second(switch):
+def test_a_listwise_model_may_fix_a_batch_that_comes_second(declare):
     model = models.above_the_mean(["n", 1, 2], [1], ["n", 1, 1], [-1, 1, 1])
-    assert switch(model, "listwise = true").scores(IDS, {"user": [2.0]}, x=X) == LINEAR
+    assert declare(model, "listwise = true").scores(IDS, {"user": [2.0]}, x=X) == LINEAR
 
 
-def test_a_quantized_user_is_no_effect_of_the_list(switch):
+def test_a_quantized_user_is_no_effect_of_the_list(declare):
     """With a sample, only the users of made-up rows differ."""
     nodes = [models.node("DynamicQuantizeLinear", ["user"], ["steps", "scale", "zero"]),
              models.node("DequantizeLinear", ["steps", "scale", "zero"], ["rounded"]),
              models.node("ReduceMean", ["x"], ["mean"], axes=[1]),
              models.node("Sum", ["x", "mean", "rounded"], ["y"])]
     ports = [("x", T.FLOAT, ["b", "n"]), ("user", T.FLOAT, ["b", 1])], [("y", T.FLOAT, ["b", "n"])]
-    fleet = switch(models.model(nodes, *ports), "listwise = true\nsample.x = 0")
+    fleet = declare(models.model(nodes, *ports), "listwise = true\nsample.x = 0")
     assert fleet.scores(IDS, {"user": [255]}, x=IDS) == {7: 270, 8: 271, 9: 272}
 
 
-def test_a_padded_history_is_not_repeated_to_try_the_other_layout(switch):
+def test_a_padded_history_is_not_repeated_to_try_the_other_layout(declare):
     """A copy for each item would pass the limit of a run."""
     nodes = [models.node("ReduceMax", ["seen"], ["most"], axes=[1]), models.node("Add", ["x", "most"], ["y"])]
     ports = [("x", T.FLOAT, ["b", "n"]), ("seen", T.FLOAT, ["b", 10_000])], [("y", T.FLOAT, ["b", "n"])]
-    fleet = switch(models.model(nodes, *ports), "listwise = true")
+    fleet = declare(models.model(nodes, *ports), "listwise = true")
     ids = list(range(4000))
     assert fleet.scores(ids, {"seen": [1] * 10_000}, answer_items=1, x=ids) == {3999: 4000}
 
 
-@pytest.mark.parametrize("batch, keys", [([1], "listwise = true"), ([1], ""), ([], "")], ids=str)
-def test_a_fixed_list_may_have_a_history_of_any_length(switch, batch, keys):
+@pytest.mark.parametrize("batch, keys",
+                         [([1], "listwise = true"), ([1], "listwise = false"), ([], "listwise = false")],
+                         ids=str)
+def test_a_fixed_list_may_have_a_history_of_any_length(declare, batch, keys):
     nodes = [models.node("ReduceSum", ["seen"], ["sum"]), models.node("Add", ["x", "sum"], ["y"])]
     ports = [("x", T.FLOAT, [*batch, 5]), ("seen", T.FLOAT, [*batch, "h"])], [("y", T.FLOAT, [*batch, 5])]
-    fleet = switch(models.model(nodes, *ports), keys)
+    fleet = declare(models.model(nodes, *ports), keys, x=[*batch, "n"], output=[*batch, "n"])
     for length in (1, 4, 5):
         assert fleet.scores(IDS, {"seen": [1] * length}, x=IDS) == {item: item + length for item in IDS}
 
 
-@known_bug("the second of two open dimensions passes for a history's length where runs allow either")
-def test_an_unnamed_history_that_a_model_reads_by_its_first_column_comes_whole(switch):
+def test_an_unnamed_history_that_a_model_reads_by_its_first_column_comes_whole(declare):
     nodes = [models.node("Gather", ["seen", "zero"], ["own"], axis=1),
              models.node("ReduceSum", ["own"], ["sum"]), models.node("ReduceSum", ["x", "zero"], ["others"]),
              models.node("Sum", ["x", "sum", "others"], ["y"])]
     ports = [("x", T.FLOAT, [None, None]), ("seen", T.FLOAT, [None, None])], [("y", T.FLOAT, [None, None])]
-    fleet = switch(models.model(nodes, *ports, zero=[0]), "listwise = true")
-    promise(fleet.scores(IDS, {"seen": [1, 2]}, x=IDS) == {7: 34, 8: 35, 9: 36}, "it gets one entry")
+    fleet = declare(models.model(nodes, *ports, zero=[0]), "listwise = true",
+                    x=["n", "b"], seen=["h", "b"], output=["n", "b"])
+    assert fleet.scores(IDS, {"seen": [1, 2]}, x=IDS) == {7: 34, 8: 35, 9: 36}
 
 
-@known_bug("the same graph is a model of [batch, items] whose items gain the first one's score")
-def test_items_first_may_read_only_the_first_of_their_batch(switch):
+def test_items_first_may_read_only_the_first_of_their_batch(declare):
     nodes = [models.node("Gather", ["x", "zero"], ["first"], axis=1),
              models.node("Add", ["x", "first"], ["y"])]
     ports = [("x", T.FLOAT, ["n", "b"])], [("y", T.FLOAT, ["n", "b"])]
-    fleet = switch(models.model(nodes, *ports, zero=[0]), "listwise = true")
-    promise(fleet.scores(IDS, x=IDS) == {7: 14, 8: 16, 9: 18}, "its items lie along the batch")
+    fleet = declare(models.model(nodes, *ports, zero=[0]), "listwise = true", x=["n", 1])
+    assert fleet.scores(IDS, x=IDS) == {7: 14, 8: 16, 9: 18}
 
 
-@known_bug("a trial gives the user a row for each item")
-def test_two_towers_may_leave_the_users_batch_open(shop):
+def test_two_towers_may_leave_the_users_batch_open(declare):
     nodes = [models.node("Transpose", ["x"], ["columns"]), models.node("MatMul", ["user", "columns"], ["y"])]
     ports = [("user", T.FLOAT, ["b", 2]), ("x", T.FLOAT, ["n", 2])], [("y", T.FLOAT, ["b", "n"])]
-    models.save(models.model(nodes, *ports), shop.models / "first.onnx")
-    shop.describe(FIRST)
-    host = shop.start_with(ONE_SCORER)
-    wait_for(lambda: "ready\n" in shop.host_log(0) or host.poll() is not None, "the load")
-    promise("needs one score for each" not in shop.host_log(0), "it is refused at the load")
+    assert declare(models.model(nodes, *ports)).scores(IDS, {"user": [2.0, -1.0]}, x=X) == LINEAR
 
 
-def that_rejects_zeros(nodes, inputs, output):
-    """Its nodes make `own`, which a whole division of `x` by itself leaves as it is."""
+def serve_rejecting_zeros(fleet, nodes, inputs, keys="", named=True):
+    """The nodes make `own`, which a whole division of `x` by itself leaves as it is."""
     nodes += [models.node("Div", ["x", "x"], ["ones"]), models.node("Mul", ["own", "ones"], ["all"]),
               models.node("Reshape", ["all", "shape"], ["y"])]
-    ports = [(name, T.INT64, shape) for name, shape in inputs.items()], [("y", T.INT64, [output])]
-    return models.model(nodes, *ports, shape=[-1], one=[1])
+
+    def own(shape):
+        return [it if named or isinstance(it, int) else None for it in shape]
+
+    ports = [(name, T.INT64, own(shape)) for name, shape in inputs.items()], [("y", T.INT64, own(["n"]))]
+    model = models.model(nodes, *ports, shape=[-1], one=[1])
+    keys = dims(model, **inputs, output=["n"]) + keys
+    assert "state a sample" in refusal_of(fleet, model, keys)
+    serve(fleet, model, keys + "\nsample.x = 1")
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="only there is a division by zero an error")
@@ -368,24 +340,24 @@ class TestAModelThatTakesNoMadeUpItems:
     @pytest.mark.parametrize("keys", ["listwise = true", ""])
     def test_gets_whole_lists(self, shop, keys):
         nodes = [models.node("ReduceSum", ["x", "one"], ["sum"]), models.node("Add", ["x", "sum"], ["own"])]
-        serve(shop, that_rejects_zeros(nodes, {"x": ["b", "n"]}, "rows"), keys)
+        serve_rejecting_zeros(shop, nodes, {"x": ["b", "n"]}, keys)
         assert shop.scores(IDS, x=IDS) == {7: 31, 8: 32, 9: 33}
 
     def test_gets_its_history_once(self, shop):
         nodes = [models.node("ReduceSum", ["seen"], ["sum"]), models.node("Add", ["x", "sum"], ["own"])]
-        serve(shop, that_rejects_zeros(nodes, {"x": ["n", "width"], "seen": ["h"]}, "n"))
+        serve_rejecting_zeros(shop, nodes, {"x": ["n", "width"], "seen": ["h"]})
         assert shop.scores(IDS, {"seen": [10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
 
     def test_gets_an_unnamed_history_once(self, shop):
         nodes = [models.node("ReduceSum", ["seen"], ["sum"]), models.node("Add", ["x", "sum"], ["own"])]
-        serve(shop, that_rejects_zeros(nodes, {"x": [None, None], "seen": [None]}, None))
+        serve_rejecting_zeros(shop, nodes, {"x": ["n", "width"], "seen": ["h"]}, named=False)
         assert shop.scores(IDS, {"seen": [10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
-        assert "needs a sample" in shop.error(IDS, {"seen": [10, 10]}, x=IDS)
+        assert shop.scores(IDS, {"seen": [10, 10]}, x=IDS) == {7: 27, 8: 28, 9: 29}
 
     def test_gets_a_named_user_once_that_it_cannot_take_repeated(self, shop):
         nodes = [models.node("Reshape", ["user", "shape"], ["row"]),
                  models.node("Add", ["x", "row"], ["own"])]
-        serve(shop, that_rejects_zeros(nodes, {"x": ["n", "width"], "user": ["b", 1]}, "n"))
+        serve_rejecting_zeros(shop, nodes, {"x": ["n", "width"], "user": ["b", 1]})
         assert shop.scores(IDS, {"user": [10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
 
     @pytest.mark.parametrize("seen", [[1, 2], [1, 2, 1], [1, 2, 1, 1, 1]], ids=len)
@@ -394,7 +366,7 @@ class TestAModelThatTakesNoMadeUpItems:
                  models.node("Concat", ["user", "most"], ["tower"], axis=1),
                  models.node("ReduceSum", ["tower"], ["sum"]), models.node("Add", ["x", "sum"], ["own"])]
         inputs = {"x": ["n", "width"], "user": ["b", 1], "seen": ["b", "h"]}
-        serve(shop, that_rejects_zeros(nodes, inputs, "n"))
+        serve_rejecting_zeros(shop, nodes, inputs)
         assert shop.scores(IDS, {"user": [10], "seen": seen}, x=IDS) == {7: 19, 8: 20, 9: 21}
 
     def test_may_limit_the_length_of_its_history(self, shop):
@@ -405,7 +377,7 @@ class TestAModelThatTakesNoMadeUpItems:
                  models.node("Add", ["seen", "position"], ["placed"]),
                  models.node("ReduceMax", ["placed"], ["most"], axes=[1]),
                  models.node("ReduceSum", ["most"], ["sum"]), models.node("Add", ["x", "sum"], ["own"])]
-        serve(shop, that_rejects_zeros(nodes, {"x": ["n"], "seen": ["b", "h"]}, "n"))
+        serve_rejecting_zeros(shop, nodes, {"x": ["n"], "seen": ["b", "h"]})
         assert shop.scores(IDS, {"seen": [1, 2, 3, 10]}, x=IDS) == {7: 17, 8: 18, 9: 19}
 
     @pytest.mark.parametrize("top", [2, 5, 20])
@@ -415,17 +387,17 @@ class TestAModelThatTakesNoMadeUpItems:
                  models.node("ReduceMax", ["best"], ["most"]),
                  models.node("ReduceSum", ["seen", "one"], ["sum"], keepdims=0),
                  models.node("Add", ["sum", "most"], ["gain"]), models.node("Add", ["x", "gain"], ["own"])]
-        serve(shop, that_rejects_zeros(nodes, {"x": [None], "seen": [None, None]}, None), "listwise = true")
+        serve_rejecting_zeros(shop, nodes, {"x": ["n"], "seen": ["b", "h"]}, "listwise = true", named=False)
         ids = list(range(1, 31))
         assert shop.scores(ids, {"seen": [4, 6]}, answer_items=1, x=ids) == {30: 70}
 
-    @pytest.mark.parametrize("items, users", [(None, None), ("n", "u")])
-    def test_gets_a_context_for_each_row_that_needs_one(self, shop, items, users):
+    @pytest.mark.parametrize("named", [False, True])
+    def test_gets_a_context_for_each_row_that_needs_one(self, shop, named):
         nodes = [models.node("Concat", ["x", "user"], ["both"], axis=1),
                  models.node("ReduceSum", ["both", "one"], ["rows"]),
                  models.node("ReduceSum", ["seen"], ["sum"]), models.node("Add", ["rows", "sum"], ["own"])]
-        inputs = {"x": [items, None], "user": [users, 2], "seen": [None]}
-        serve(shop, that_rejects_zeros(nodes, inputs, items), "listwise = false")
+        inputs = {"x": ["n", "width"], "user": ["n", 2], "seen": ["h"]}
+        serve_rejecting_zeros(shop, nodes, inputs, "listwise = false", named)
         assert shop.scores(IDS, {"user": [1, 2], "seen": [10]}, x=IDS) == {7: 20, 8: 21, 9: 22}
 
 
@@ -447,13 +419,13 @@ def plus_the_mean(batch, *columns):
 
 
 @pytest.mark.parametrize("batch, keys", [("b", "listwise = true"), (1, "")])
-def test_a_model_of_lists_gets_them_whole_though_it_has_a_sample(switch, batch, keys):
-    fleet = switch(plus_the_mean(batch), f"sample.x = 1\n{keys}")
+def test_a_model_of_lists_gets_them_whole_though_it_has_a_sample(declare, batch, keys):
+    fleet = declare(plus_the_mean(batch), keys)
     assert fleet.scores(IDS, {"user": [0]}, x=IDS) == {7: 15, 8: 16, 9: 17}
 
 
-def test_an_undeclared_model_with_a_batch_of_one_and_flat_scores_gets_whole_lists(switch):
-    fleet = switch(models.above_the_mean([1, "n", 2], [1, 1], ["n"], [-1]), "sample.x = [1, 1]")
+def test_an_undeclared_model_with_a_batch_of_one_and_flat_scores_gets_whole_lists(declare):
+    fleet = declare(models.above_the_mean([1, "n", 2], [1, 1], ["n"], [-1]), "sample.x = [1, 1]")
     assert fleet.scores(IDS, {"user": [2.0]}, x=X) == LINEAR
 
 
@@ -464,20 +436,21 @@ def test_an_empty_history_ends_no_host(shop, operator, gates):
              models.node("Reshape", ["last", "column"], ["taste"]),
              models.node("MatMul", ["x", "taste"], ["y"])]
     ports = [("x", T.FLOAT, ["n", 2]), ("user", T.FLOAT, [1, "h", 2])], [("y", T.FLOAT, ["n", 1])]
-    host = serve(shop, models.model(nodes, *ports, w=np.ones((1, 2 * gates, 2), np.float32), column=[2, 1]))
+    model = models.model(nodes, *ports, w=np.ones((1, 2 * gates, 2), np.float32), column=[2, 1])
+    host = serve(shop, model, dims(model))
     usual = shop.scores(IDS, {"user": [1.0, 2.0]}, x=X)
     # Which operators take one depends on the version of ONNX Runtime.
     try:
         assert shop.scores(IDS, {"user": []}, x=X) == dict.fromkeys(IDS, 0)
     except grpc.RpcError as error:
-        assert "gets an empty list from user" in error.details()
+        assert re.search("valid, but unsupported.* from user", error.details())
     assert host.poll() is None
     assert shop.scores(IDS, {"user": [1.0, 2.0]}, x=X) == usual
 
 
 @pytest.mark.parametrize("operator, gates, steps", [
     ("GRU", 3, [-1, 1, 1]), ("RNN", 1, [-1, 1, 1]), ("LSTM", 4, [1, -1, 1]), ("Einsum", 1, [-1, 1, 1])])
-def test_a_list_that_a_model_empties_itself_is_its_requests_error(switch, operator, gates, steps):
+def test_a_list_that_a_model_empties_itself_is_its_requests_error(declare, operator, gates, steps):
     fragile = models.node(operator, ["steps", "w", "w"], ["all", "last"], hidden_size=1)
     if operator == "Einsum":
         fragile = models.node(operator, ["steps", "steps"], ["last"], equation="sij,sjk->ik")
@@ -487,30 +460,33 @@ def test_a_list_that_a_model_empties_itself_is_its_requests_error(switch, operat
              models.node("ReduceSum", ["last"], ["taste"], keepdims=0),
              models.node("Sign", ["taste"], ["sign"]), models.node("Add", ["x", "sign"], ["y"])]
     ports = [("x", T.FLOAT, ["n"]), ("user", T.FLOAT, [2])], [("y", T.FLOAT, ["n"])]
-    fleet = switch(models.model(nodes, *ports, w=np.ones((1, gates, 1), np.float32), shape=steps))
-    assert f"{operator} takes no empty list" in fleet.error(IDS, {"user": [0, 0]}, x=IDS)
+    fleet = declare(models.model(nodes, *ports, w=np.ones((1, gates, 1), np.float32), shape=steps))
+    error = fleet.error(IDS, {"user": [0, 0]}, x=IDS)
+    assert re.search(f"valid, but unsupported.*{operator} takes no empty list", error)
     assert fleet.scores(IDS, {"user": [1, 0]}, x=IDS) == {7: 8, 8: 9, 9: 10}
 
 
-def with_an_empty_history(switch, operator):
+def with_an_empty_history(declare, operator):
     """The response of a model that adds up what the operator makes of `seen`."""
     nodes = [operator, models.node("ReduceSum", ["made"], ["sum"], keepdims=0),
              models.node("ReduceSum", ["x", "one"], ["own"]), models.node("Add", ["own", "sum"], ["y"])]
     ports = [("x", T.FLOAT, ["n", 2]), ("seen", T.FLOAT, ["h", 2])], [("y", T.FLOAT, ["n", 1])]
-    fleet = switch(models.model(nodes, *ports, one=[1]), "listwise = true")
+    fleet = declare(models.model(nodes, *ports, one=[1]), "listwise = true")
     assert fleet.scores([7], {"seen": [0, 0]}, x=[1, 2]) == {7: 3}
-    with suppress(grpc.RpcError):
+    try:
         return fleet.scores([7], {"seen": []}, x=[1, 2])
+    except grpc.RpcError as error:
+        assert "an empty list is valid, but unsupported by this model" in error.details()
 
 
-def test_an_empty_history_passes_a_unique_of_rows(switch):
-    assert with_an_empty_history(switch, models.node("Unique", ["seen"], ["made"], axis=0)) == {7: 3}
+def test_an_empty_history_passes_a_unique_of_rows(declare):
+    assert with_an_empty_history(declare, models.node("Unique", ["seen"], ["made"], axis=0)) == {7: 3}
 
 
 @known_bug("the guard cannot tell which empty operands crash an Einsum")
-def test_an_empty_history_passes_an_einsum_that_takes_it(switch):
+def test_an_empty_history_passes_an_einsum_that_takes_it(declare):
     einsum = models.node("Einsum", ["x", "seen"], ["made"], equation="nd,hd->nh")
-    promise(with_an_empty_history(switch, einsum) == {7: 3}, "it is the request's error")
+    promise(with_an_empty_history(declare, einsum) == {7: 3}, "it is the request's error")
 
 
 def test_a_subgraph_is_guarded_against_empty_lists_and_keeps_its_external_data(shop):
@@ -523,7 +499,7 @@ def test_a_subgraph_is_guarded_against_empty_lists_and_keeps_its_external_data(s
              models.node("Sum", ["x", "first", "ten"], ["y"])]
     inputs = [("x", T.FLOAT, ["n"]), ("user", T.FLOAT, [2]), ("flag", T.INT64, [1])]
     model = models.model(nodes, inputs, [("y", T.FLOAT, ["n"])], zero=[0], ten=np.float32([10]))
-    serve(shop, model, external=True)
+    serve(shop, model, dims(model), external=True)
     assert "GatherND takes no empty list" in shop.error(IDS, {"user": [0, 0], "flag": [1]}, x=IDS)
     assert shop.scores(IDS, {"user": [0, 2], "flag": [1]}, x=IDS) == {7: 19, 8: 20, 9: 21}
 
@@ -534,8 +510,8 @@ def test_a_sample_warms_up_a_model_that_rejects_made_up_values(switch):
     assert "Unknown Category" in fleet.error([7], colour=["green"])
 
 
-def test_a_request_that_a_model_rejects_harms_none_that_share_its_run(switch):
-    fleet = switch(models.table(100), 'inputs.item = "$id"\nlistwise = false')
+def test_a_request_that_a_model_rejects_harms_none_that_share_its_run(declare):
+    fleet = declare(models.table(100), 'inputs.item = "$id"\nlistwise = false')
 
     def ask(turn):
         if turn % 10 == 0:
@@ -548,8 +524,9 @@ def test_a_request_that_a_model_rejects_harms_none_that_share_its_run(switch):
 
 
 @pytest.mark.parametrize("length", [None, 4000])
-def test_a_listwise_model_sees_each_list_whole_and_alone(switch, length):
-    fleet = switch(models.share_of_list(length), "listwise = true")
+def test_a_listwise_model_sees_each_list_whole_and_alone(declare, length):
+    shape = [1, "n"] if length else ["n"]
+    fleet = declare(models.share_of_list(length), "listwise = true", x=shape, output=shape)
 
     def ask(items):
         assert list(fleet.scores(range(items), x=[1] * items).values()) == approx([1 / items] * 10)
@@ -558,7 +535,7 @@ def test_a_listwise_model_sees_each_list_whole_and_alone(switch, length):
         list(pool.map(ask, range(10, 4000, 40)))
 
 
-def test_bad_requests_get_their_causes(switch):
+def test_bad_requests_get_their_causes(switch, declare):
     fleet = switch(models.linear(kind=T.INT32))
     assert "lacks the feature 'x'" in fleet.error(IDS, y=X)
     assert "'x' has 5 values for 3 ids" in fleet.error(IDS, x=X[:5])
@@ -567,13 +544,14 @@ def test_bad_requests_get_their_causes(switch):
     assert "holds 4294967296" in fleet.error([1], x=[2**32, 1])
     assert "has strings" in fleet.error([1], x=["a", "b"])
     assert "the limit is 50000" in fleet.error(range(50_001))
-    fleet = switch(models.linear(width=None), "sample.x = [1, 2]")
+    fleet = declare(models.linear(width=None), "sample.x = [1, 2]", x=["n", "width"])
     assert "repeated for each item" in fleet.error(range(1000), {"x": [1] * 40_000})
 
 
-def test_padding_counts_against_the_limit_of_a_run(switch):
+def test_padding_counts_against_the_limit_of_a_run(declare):
     nodes = [models.node("ReduceMax", ["x"], ["y"], axes=[1])]
-    fleet = switch(models.model(nodes, [("x", T.FLOAT, [1000, "width"])], [("y", T.FLOAT, [1000, 1])]))
+    model = models.model(nodes, [("x", T.FLOAT, [1000, "width"])], [("y", T.FLOAT, [1000, 1])])
+    fleet = declare(model, "listwise = false", x=["n", "width"], output=["n", 1])
     assert fleet.scores([7], x=[1, 3]) == {7: 3}
     assert "padding would take" in fleet.error([7], x=[1] * 40_000)
 
@@ -602,28 +580,23 @@ def test_an_item_whose_score_is_nan_is_left_out(switch):
     (models.linear(), 'output = "score"', "must name one of the model's outputs: 'y' [?, 1]"),
     (models.linear(), "colum = 1", "models.toml:3: a scorer has no key colum"),
     (models.linear(), "column = 1", "needs a column 1"),
-    (models.linear(weights=np.ones((2, 3))), "", "or a `column` to pick"),
+    (models.linear(weights=np.ones((2, 3))), "", "has 3 values for each item"),
     (models.one_hot(), "", "state a sample"),
     (models.linear(), "sample.x = [1, 2, 3]", "'x' [?, 2] must hold one item's numbers"),
     (models.linear(), 'sample.x = [1, "2"]', "must be all numbers or all texts"),
-    (models.share_of_list(), "", "State listwise = true"),
-    (models.above_the_mean(["b", "n", 2], [1], ["b", "n"], [0, -1]), "", "depends on the other items"),
-    (plus_the_mean("b"), "sample.x = 1", "State listwise = true if it takes [batch, items, ...]"),
-    (with_ten_positions(), "column = 2", "first dimension or the second"),
-    (plus_the_mean(4), "", "first dimension or the second"),
-    (plus_the_mean("b", 3), "column = 2", "first dimension or the second"),
-    (models.product_with_the_mean(["item", "list"]), "sample.x = 1", "first dimension or the second"),
+    (models.share_of_list(), "listwise = false", "State listwise = true"),
+    (models.above_the_mean(["b", "n", 2], [1], ["b", "n"], [0, -1]), "", "not declared"),
+    (plus_the_mean("b"), "sample.x = 1", "not declared"),
+    (with_ten_positions(), "column = 2", "not declared"),
+    (plus_the_mean(4), "", "not declared"),
+    (plus_the_mean("b", 3), "column = 2", "not declared"),
+    (models.product_with_the_mean(["item", "list"]), "sample.x = 1", "not declared"),
     (models.linear(), 'inputs.x = ["a", "b", "c"]', "takes 2 values, which is too few for a, b, c"),
     (models.model([models.node("Transpose", ["x"], ["y"])], [("x", T.INT64, ["n", 2])],
-                  [("y", T.INT64, [2, "n"])]), "", "is [2, 8] for 8 items"),
+                  [("y", T.INT64, [2, "n"])]), "", "'y' has two values for each item"),
 ], ids=lambda it: it if isinstance(it, str) else "")
 def test_a_model_that_does_not_fit_fails_at_the_start(shop, model, keys, cause):
-    if model is not None:
-        content = model if isinstance(model, bytes) else model.SerializeToString()
-        (shop.models / "first.onnx").write_bytes(content)
-    shop.describe(FIRST + keys)
-    assert shop.spawn_host(0, BIN / "tariff", "host", "--models", shop.models).wait(timeout=60) != 0
-    assert cause in shop.host_log(0)
+    assert cause in refusal_of(shop, model, keys)
 
 
 @contextmanager
@@ -721,7 +694,10 @@ def test_external_data_can_be_overwritten_under_a_model_that_serves(shop):
     with traffic(shop) as seen:
         data.write_bytes(np.full(1000, 7, np.float32).tobytes())
         shop.await_log("its earlier model stays")
-        data.write_bytes(np.full(1_000_000, 10, np.float32).tobytes())
+        data.write_bytes(np.full(1_000_000, 8, np.float32).tobytes())
+        time.sleep(1.5)
+        models.save(table(10), shop.models / "next.onnx", external=True)
+        (shop.models / "next.onnx").rename(shop.models / "first.onnx")
         wait_for(lambda: 10 in seen)
     assert seen == {5, 10}
 
@@ -753,9 +729,29 @@ def test_no_warning_hides_another(shop):
 
 def test_a_request_that_a_deeper_model_rejects_is_told_why(shop):
     models.save(models.table(100), shop.models / "second.onnx")
-    serve(shop, models.linear(), SECOND, TWO_SCORERS)
+    serve(shop, models.linear(), SECOND + dims(models.table(100)), TWO_SCORERS)
     wait_for(lambda: shop.rank(IDS, {"item": [99], "price": [0]}, x=X).depth == "deep")
     # One that does not buy the depth gets no warning.
     answer = wait_for(lambda: (it := shop.rank(IDS, {"item": [100], "price": [0]}, x=X)).warning and it)
     assert dict(zip(answer.items, answer.scores)) == LINEAR
     assert re.match("second rejects the request: .*out of data bounds", answer.warning)
+
+
+def test_a_run_ends_when_its_request_is_due(shop):
+    """The model loops `steps` times."""
+    def port(name, kind):
+        return models.helper.make_tensor_value_info(name, kind, None if kind == T.FLOAT else [])
+
+    body = models.helper.make_graph(
+        [models.node("Identity", ["go"], ["go_on"]), models.node("Abs", ["before"], ["after"])], "step",
+        [port("at", T.INT64), port("go", T.BOOL), port("before", T.FLOAT)],
+        [port("go_on", T.BOOL), port("after", T.FLOAT)])
+    nodes = [models.node("Loop", ["steps", "", "x"], ["y"], body=body)]
+    model = models.model(nodes, [("x", T.FLOAT, ["n"]), ("steps", T.INT64, [])], [("y", T.FLOAT, ["n"])])
+    serve(shop, model, dims(model))
+    # They would hold both lanes for good.
+    for _ in range(2):
+        assert shop.call([7], {"steps": [2**60]}, x=[1]).HasField("refusal")
+    shop.await_log("a run was stopped when its request was due")
+    wait_for(lambda: shop.call([7], {"steps": [1]}, x=[1]).HasField("answer"))
+    assert shop.host_log(0).count(LOADED) == 1, "the host restarted"

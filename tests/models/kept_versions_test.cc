@@ -76,7 +76,7 @@ class KeptVersions : public testing::TestWithParam<int> {
     // A sound file under a new name is an operator's way to end the earlier ones.
     file_ = release.kind == Release::kSound ? 0 : Draw(3);
     std::ofstream(folder_ / kManifestName)
-        << "[scorers.only]\n"
+        << "[scorers.only]\ndims = { output = ['items'], " << release.feature << " = ['items', 'width'] }\n"
         << (on_server_ ? "server = '127.0.0.1:1'" : "file = '" + std::to_string(file_) + ".onnx'");
   }
 

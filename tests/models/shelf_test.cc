@@ -151,7 +151,10 @@ TEST_F(KnownBugOfChecks, AFileWithAnInputOfAnyLengthForksTheHost) {
   ASSERT_EQ(pthread_atfork([] { ++forks; }, nullptr, nullptr), 0);
   const auto model = std::make_shared<Echo>(*this);
   model->ports.inputs.push_back({"history", Element::kFloat, {1, -1}});
-  ASSERT_TRUE(WarmUp({}, model).ok());
+  const Dims items = {{Axis::kItems}};
+  ScorerSpec spec;
+  spec.dims = {{"x", items}, {"history", {{Axis::kBatch}, {Axis::kLength}}}, {"y", items}};
+  ASSERT_TRUE(WarmUp(spec, model).ok());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(forks, 0), "forks");
 }
 

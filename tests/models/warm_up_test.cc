@@ -25,16 +25,18 @@ TEST(WarmUp, NoPassingFaultOfAServerDecidesALayout) {
   ScorerSpec spec;
   spec.server = "127.0.0.1:1";
   spec.listwise = true;
+  const Dims list = {{Axis::kBatch}, {Axis::kItems}};
+  spec.dims = {{"x", list}, {"history", {{Axis::kBatch}, {Axis::kLength}}}, {"y", list}};
   const auto sound = std::make_shared<Faltering>();
-  const Checked right = WarmUp(spec, sound).value();
-  ASSERT_NE(right.mapping.AsOwnList(1), nullptr);
+  ASSERT_TRUE(WarmUp(spec, sound).ok());
   for (const int failures : {1, 5}) {
     for (int call = 1; call <= sound->calls; ++call) {
       const auto model = std::make_shared<Faltering>();
       model->first_failure = call;
       model->failures = failures;
       const absl::StatusOr<Checked> checked = WarmUp(spec, model);
-      EXPECT_TRUE(!checked.ok() || (checked->mapping.axis() == 1 && checked->mapping.AsOwnList(1) != nullptr))
+      EXPECT_TRUE(!checked.ok() || (checked->mapping.inputs()[0].dims[1].axis == Axis::kItems &&
+                                    !checked->mapping.inputs()[1].per_item))
           << failures << " from call " << call;
     }
   }

@@ -83,18 +83,17 @@ absl::Status RetryOrBlame(const Checked& model, const Rows& rows, const absl::St
   for (int retry = 0; retry < (mapping.spec().server.empty() ? 1 : kRetriesAtAServer); ++retry) {
     const auto again = retries.Run([&] { return mapping.Score({&rows, 1}, slice.due); });
     if (!again) return ModelsFault(failure);
-    if (again->ok() || absl::IsUnavailable(*again)) return *again;
+    if (again->ok() || DidNotRun(*again)) return *again;
     same_text = same_text && again == failure;
     if (retry > 0) continue;
     retries.GiveWay();
-    // A cold model has taken no made-up items, so its code has to do.
-    if (!model.warm() && absl::IsInvalidArgument(*again)) continue;
-    const MadeUp control(mapping, static_cast<int>(rows.positions.size()),
-                         model.warm() ? std::span<const int>() : rows.feed->widths);
-    const auto passes = [&] {
-      return retries.Run([&] { return control.Score(slice.due).status(); }) == absl::OkStatus();
+    const MadeUp control(mapping, static_cast<int>(rows.positions.size()));
+    const auto run_control = [&] {
+      return retries.Run([&] { return control.Score(slice.due).status(); }).value_or(*again);
     };
-    if (!passes() && (mapping.spec().server.empty() || !passes())) return ModelsFault(*again);
+    absl::Status passed = run_control();
+    if (!passed.ok() && !DidNotRun(passed) && !mapping.spec().server.empty()) passed = run_control();
+    if (!passed.ok()) return absl::IsResourceExhausted(passed) ? passed : ModelsFault(*again);
   }
   // A text that varies may quote whatever else was in the server's batch.
   return absl::InvalidArgumentError(same_text ? failure.message() : "the model fails on its values");

@@ -6,9 +6,9 @@
 
 namespace tariff::models {
 
-// Finds out whose fault it is that the slice's `rows` have failed in a run of their own. No status code says
-// that: runtimes and servers give the same one for a bad value, for a model that is loading, and for another
-// caller's value in their batch.
+// Finds out whose fault it is that the slice's `rows` have failed in a run of their own. Unless they
+// DidNotRun, no status code says that: runtimes and servers give the same one for a bad value, for a model
+// that is loading, and for another caller's value in their batch.
 //
 // Returns OK if the rows have now been scored. Returns InvalidArgument, with a text for their caller, if they
 // go on failing while made-up items pass. Any other error is the model's.

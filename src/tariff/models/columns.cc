@@ -59,16 +59,20 @@ bool Fits(From value) {
 }
 
 template <class From, class To>
-void CopyRows(const Column& column, From values, std::span<const int> positions, size_t stride, To out) {
+void CopyRows(const Column& column, From values, std::span<const int> positions, const Placement& place,
+              To out) {
   const ptrdiff_t step = column.shared ? 0 : column.width;
-  for (size_t row = 0; row < positions.size(); ++row) {
-    const From first = values + positions[row] * step;
-    const To to = out + static_cast<ptrdiff_t>(row * stride);
-    if constexpr (std::is_same_v<std::iter_value_t<From>, std::iter_value_t<To>>) {
-      std::copy_n(first, column.width, to);
-    } else {
-      std::transform(first, first + column.width, to,
-                     [](auto value) { return static_cast<std::iter_value_t<To>>(value); });
+  const ptrdiff_t part = column.width / place.entries;
+  ptrdiff_t to = place.first;
+  for (const int position : positions) {
+    From first = values + position * step;
+    for (int64_t entry = 0; entry < place.entries; ++entry, first += part, to += place.stride) {
+      if constexpr (std::is_same_v<std::iter_value_t<From>, std::iter_value_t<To>>) {
+        std::copy_n(first, part, out + to);
+      } else {
+        std::transform(first, first + part, out + to,
+                       [](auto value) { return static_cast<std::iter_value_t<To>>(value); });
+      }
     }
   }
 }
@@ -113,14 +117,13 @@ std::string WhyNotConvertible(const Column& column, Element type) {
   });
 }
 
-void CopyColumn(const Column& column, std::span<const int> positions, size_t offset, size_t stride,
+void CopyColumn(const Column& column, std::span<const int> positions, const Placement& place,
                 Tensor& tensor) {
   if (tensor.type == Element::kString)
-    return CopyRows(column, column.values->strings().begin(), positions, stride,
-                    tensor.strings.data() + offset);
+    return CopyRows(column, column.values->strings().begin(), positions, place, tensor.strings.data());
   VisitNumber(tensor.type, [&]<class To>(To /*type*/) {
-    To* out = reinterpret_cast<To*>(tensor.numbers.data()) + offset;
-    VisitNumbers(column, [&](const auto& list) { CopyRows(column, list.data(), positions, stride, out); });
+    To* out = reinterpret_cast<To*>(tensor.numbers.data());
+    VisitNumbers(column, [&](const auto& list) { CopyRows(column, list.data(), positions, place, out); });
   });
 }
 

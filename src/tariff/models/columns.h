@@ -32,9 +32,15 @@ absl::StatusOr<Column> FindColumn(const std::string& name, const v1::RankRequest
 // to another. None may overflow.
 std::string WhyNotConvertible(const Column& column, Element type);
 
-// Writes the column's values for the candidates at `positions` into `tensor`. Those of the first start at
-// element `offset`, and each next one's `stride` later.
-void CopyColumn(const Column& column, std::span<const int> positions, size_t offset, size_t stride,
-                Tensor& tensor);
+// Where a column goes in a tensor. Each item's values are cut into `entries` equal parts. The first part
+// starts at element `first`, and each next one, of this item or the next, `stride` later.
+struct Placement {
+  int64_t first = 0;
+  int64_t entries = 1;
+  int64_t stride = 0;
+};
+
+// Writes the column's values for the candidates at `positions` into `tensor`.
+void CopyColumn(const Column& column, std::span<const int> positions, const Placement& place, Tensor& tensor);
 
 }  // namespace tariff::models

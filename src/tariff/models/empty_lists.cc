@@ -21,6 +21,19 @@ constexpr unsigned kLongestTrialSeconds = 20;
 // Each set of these takes six whole runs.
 constexpr size_t kMostEmptied = 3;
 
+// Each set of these inputs but the empty one. Of many, only each by itself, and all together.
+std::vector<std::vector<size_t>> SetsToTry(const std::vector<size_t>& inputs) {
+  const bool combined = inputs.size() <= kMostEmptied;
+  std::vector<std::vector<size_t>> sets(1);
+  for (const size_t input : inputs) {
+    const size_t extended = combined ? sets.size() : 1;
+    for (size_t index = 0; index < extended; ++index) sets.emplace_back(sets[index]).push_back(input);
+  }
+  sets.erase(sets.begin());
+  if (!combined) sets.push_back(inputs);
+  return sets;
+}
+
 // False also if it crashes or hangs. The child has only this thread, so it must need no other's lock.
 bool HoldsInAChild(absl::FunctionRef<bool()> trial) {
   const pid_t child = fork();
@@ -58,13 +71,13 @@ bool SurvivesEmptyLists(const Checked& model) {
   const Mapping& mapping = model.mapping;
   std::vector<size_t> open;
   for (size_t index = 0; index < mapping.inputs().size(); ++index) {
-    if (mapping.inputs()[index].any_width || mapping.AsOwnList(index) != nullptr) open.push_back(index);
+    if (mapping.inputs()[index].any_width) open.push_back(index);
   }
-  // A model that rejects made-up values may do so before the kernel that would crash.
-  if (open.empty() || !model.warm() || !mapping.spec().server.empty()) return false;
+  if (open.empty() || !mapping.spec().server.empty()) return false;
+  const int more = model.fewest_items + kTrialItems - 1;
   return HoldsInAChild([&] {
-    for (const std::vector<size_t>& inputs : SetsToTry(open, kMostEmptied)) {
-      for (const int items : {1, std::min(mapping.run_items().value_or(kTellingItems), kTellingItems)}) {
+    for (const std::vector<size_t>& inputs : SetsToTry(open)) {
+      for (const int items : {model.fewest_items, std::min(mapping.run_items().value_or(more), more)}) {
         MadeUp emptied(mapping, items);
         for (const size_t input : inputs) emptied.Empty(input);
         if (!Repeats(emptied, MadeUp(mapping, items))) return false;

@@ -3,44 +3,37 @@
 #include <span>
 #include <vector>
 
+#include "tariff/economy/random.h"
 #include "tariff/models/mapping.h"
 
 namespace tariff::models {
 
-// Hardly any model has a number of classes that both this and the next number divide.
-inline constexpr int kTellingItems = 13;
+// Enough for a trial, and unlikely to equal another of a model's sizes.
+inline constexpr int kTrialItems = 13;
 
-// Each set of these inputs but the empty one. Of more than `most_combined`, only each by itself, and all
-// together.
-std::vector<std::vector<size_t>> SetsToTry(const std::vector<size_t>& inputs, size_t most_combined);
-
-// Items that no request sent: the spec's samples, or else values that most models take. The first is the same
-// however many follow.
+// Items that no request sent: the spec's samples, or else values that most models take.
 class MadeUp {
  public:
-  // `mapping` outlives it. Without `widths`, which go by input, each is the least that the model declares.
-  MadeUp(const Mapping& mapping, int items, std::span<const int> widths = {});
+  // `mapping` outlives it. Lists have a few entries, and an open width is the least.
+  MadeUp(const Mapping& mapping, int items);
 
   absl::StatusOr<std::vector<Exact>> Score(Time due = kNever) const { return Score(positions_, due); }
-  // The most by which an item's score among the others differs from its score alone, as a share of the
-  // largest score. 0 if a run fails.
-  Exact ListEffect() const;
-  // Makes context of each input that `other`, another mapping of the model, fills only once. A repeated
-  // context can move a score too, so ListEffect then compares with the item among copies of itself.
-  void TakeContextOf(const Mapping& other);
-  // Gives every other item whole numbers of 1, so that items of ids alone differ too.
-  void VaryWholeNumbers();
+  absl::StatusOr<std::vector<Exact>> Score(std::span<const int> positions, Time due = kNever) const;
+
+  // Whole numbers are all 0 at first, which any table has a row for. This draws them from below `limit`.
+  void VaryWholeNumbers(int limit);
+  // Draws the input's lists anew from that entry on, unless it has a sample.
+  void Redraw(size_t input, int64_t first_entry);
   // For an input with a dimension of any size.
   void Empty(size_t input);
 
  private:
-  absl::StatusOr<std::vector<Exact>> Score(std::span<const int> positions, Time due) const;
-
   const Mapping& mapping_;
   std::vector<int> positions_;
   std::vector<v1::Values> values_;
   Feed feed_;
-  bool repeats_context_ = false;
+  int limit_ = 1;
+  Random random_{1};
 };
 
 }  // namespace tariff::models

@@ -2,6 +2,8 @@
 
 #include <toml++/toml.h>
 
+#include <algorithm>
+
 #include "absl/strings/str_cat.h"
 #include "tariff/mesh/candidates.h"
 #include "tariff/net/address.h"
@@ -56,6 +58,27 @@ Sample SampleOf(const toml::node& node, const std::string& input) {
   return sample;
 }
 
+Dims DimsOf(const toml::node& node, const std::string& key) {
+  if (node.is_table()) Reject(node, key + R"( is a table. Put a name with a dot in quotes: dims."input.1")");
+  if (!node.is_array()) Reject(node, key + R"( must be a list, such as ["items", "width"])");
+  Dims dims;
+  for (const toml::node& dim : *node.as_array()) {
+    const auto axis = std::ranges::find(kAxisNames, dim.value_exact<std::string>().value_or(""));
+    if (dim.is_integer()) {
+      dims.push_back({Axis::kWidth, NumberOf(dim, "a size in " + key, 1, INT32_MAX)});
+    } else if (axis != kAxisNames.end()) {
+      dims.push_back({static_cast<Axis>(axis - kAxisNames.begin())});
+    } else {
+      Reject(dim, "each of " + key + R"( must be "items", "batch", "length", "width", or a width's size)");
+    }
+  }
+  if (std::ranges::count(dims, Axis::kItems, &Dim::axis) > 1 ||
+      std::ranges::count(dims, Axis::kLength, &Dim::axis) > 1) {
+    Reject(node, key + R"( can have only one "items" and one "length")");
+  }
+  return dims;
+}
+
 void ReadKey(const std::string& key, const toml::node& node, ScorerSpec& spec) {
   if (key == "file") {
     spec.file = TextOf(node, key);
@@ -74,6 +97,9 @@ void ReadKey(const std::string& key, const toml::node& node, ScorerSpec& spec) {
   } else if (key == "sample") {
     for (const auto& [input, values] : TableOf(node, key))
       spec.samples[std::string(input.str())] = SampleOf(values, std::string(input.str()));
+  } else if (key == "dims") {
+    for (const auto& [port, dims] : TableOf(node, key))
+      spec.dims[std::string(port.str())] = DimsOf(dims, "dims." + std::string(port.str()));
   } else if (key == "output") {
     spec.output = TextOf(node, key);
   } else if (key == "column") {
@@ -85,7 +111,7 @@ void ReadKey(const std::string& key, const toml::node& node, ScorerSpec& spec) {
     spec.batch_items = NumberOf(node, key, 1, kMostBatchItems);
   } else {
     Reject(node, "a scorer has no key " + key +
-                     ", only file, server, model, version, server_calls, inputs, sample, output, "
+                     ", only file, server, model, version, server_calls, inputs, dims, sample, output, "
                      "column, listwise and batch_items");
   }
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "tariff/models/dims.h"
 
 namespace tariff::models {
 
@@ -13,7 +14,7 @@ inline constexpr const char* kManifestName = "models.toml";
 // The most items in a call that requests share. A call's fixed cost is negligible long before that.
 inline constexpr int kMostBatchItems = 4096;
 
-// One item's values for an input. Only one list is filled.
+// One item's values for an input, or one request's if it has no items. Only one list is filled.
 struct Sample {
   std::vector<double> numbers;
   std::vector<std::string> strings;
@@ -34,6 +35,8 @@ struct ScorerSpec {
   std::map<std::string, std::vector<std::string>> inputs;
   // By input: what to warm up with, in place of made-up values.
   std::map<std::string, Sample> samples;
+  // By input, and for the output. Each has at most one dimension of items, and one length.
+  std::map<std::string, Dims> dims;
   std::string output;
   std::optional<int> column;
   // Only `false` lets requests share a run, since no test can show that items are independent.

@@ -15,11 +15,18 @@ struct Port {
   std::string name;
   Element type = Element::kOther;
   Shape shape;
-  // By dimension, if the model gives any. Those of one name have one size.
+  // By dimension, if the model gives any.
   std::vector<std::string> dimension_names{};
 
   bool operator==(const Port&) const = default;
 };
+
+// Empty if the dimension has no name.
+inline std::string NameOf(const Port& port, size_t axis) {
+  return axis < port.dimension_names.size() ? port.dimension_names[axis] : "";
+}
+
+inline std::string Describe(const Port& port) { return "'" + port.name + "' " + FormatShape(port.shape); }
 
 struct Signature {
   std::vector<Port> inputs;
@@ -28,6 +35,15 @@ struct Signature {
   bool operator==(const Signature&) const = default;
 };
 
+// Whether a run failed for a reason that says nothing of its values: the version is gone, its server is busy,
+// or time ran out.
+inline bool DidNotRun(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsResourceExhausted(status) || absl::IsDeadlineExceeded(status);
+}
+
+// Starts the error of a request that is not at fault.
+inline constexpr const char* kUnsupportedEmptyList = "an empty list is valid, but unsupported by this model";
+
 // One version of a model, wherever it runs.
 class Model {
  public:
@@ -35,7 +51,8 @@ class Model {
 
   virtual const Signature& signature() const = 0;
   // Takes a tensor for each input, in order, and gives the numbers of one output. Lanes call it, perhaps
-  // several at once. The result is of no use after `due`. Unavailable means that this version did not run.
+  // several at once. The result is of no use after `due`. Unavailable means that this version is gone, and
+  // ResourceExhausted that it is busy.
   virtual absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& output, Time due) = 0;
 
   // The rest is for a model that another process holds, and is asked by the thread that asks its source.

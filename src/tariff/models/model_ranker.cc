@@ -77,13 +77,13 @@ class ModelRanking final : public Ranking {
     return scorers_[scorer].model && scorers_[scorer].model->mapping.whole();
   }
 
-  // Made-up items have the least width that an input takes.
+  // Made-up items have about the least width that an input takes.
   float TrialItemUs(int scorer) const noexcept override {
     const auto& [model, feed] = scorers_[scorer];
     if (!model || !feed.ok()) return 0;
     int64_t wider = 1;
-    for (size_t index = 0; index < feed->inputs.size(); ++index) {
-      const Input& input = *feed->inputs[index];
+    for (size_t index = 0; index < feed->widths.size(); ++index) {
+      const Input& input = model->mapping.inputs()[index];
       if (!model->mapping.spec().samples.contains(input.port.name))
         wider = std::max(wider, feed->widths[index] / input.width);
     }
@@ -290,10 +290,10 @@ void Score(const Group& group, ServerTurns& turns) {
   group.model->looks_unrun = 0;
   const bool was_silent = group.model->silent.exchange(absl::IsUnavailable(scored));
   if (scored.ok()) return;
-  if (absl::IsUnavailable(scored)) {
+  if (DidNotRun(scored)) {
     for (Slice* slice : group.slices) {
       slice->status = scored;
-      slice->lost = !was_silent;
+      slice->lost = absl::IsUnavailable(scored) && !was_silent;
     }
     return;
   }

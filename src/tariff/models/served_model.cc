@@ -7,7 +7,9 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <thread>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/models/warm_up.h"
 #include "tariff/net/grpc_channel.h"
@@ -29,6 +31,10 @@ constexpr std::array<const char*, static_cast<size_t>(Element::kOther)> kDatatyp
 constexpr Duration kLongestRun = std::chrono::seconds(20);
 constexpr Duration kLongestQuestion = std::chrono::seconds(2);
 constexpr Duration kScoutPeriod = FromMillis(500);
+// A check needs dozens of calls to pass, so it waits for a busy server. A request goes to another host
+// instead.
+constexpr Duration kFirstPause = FromMillis(10);
+constexpr Duration kLastPause = FromMillis(640);
 
 Element ElementOf(const std::string& datatype) {
   return static_cast<Element>(std::find(kDatatypes.begin(), kDatatypes.end(), datatype) - kDatatypes.begin());
@@ -49,7 +55,8 @@ class Connections {
                      loop_.Stop();
                    });
       loop_.Run();
-      if (!absl::IsUnavailable(response.status())) break;
+      // A server that is still connected has said so itself, and is not helped by a second call.
+      if (!absl::IsUnavailable(response.status()) || channel.Usable()) break;
     }
     return response;
   }
@@ -59,13 +66,24 @@ class Connections {
   std::map<std::string, GrpcChannel> channels_;
 };
 
+// ResourceExhausted if and only if the server is busy. gRPC gives that code for a message that is too large
+// as well, and Triton gives Unavailable for a full queue.
+absl::StatusCode CodeOf(const absl::Status& failure) {
+  const auto says = [&](const char* text) { return absl::StrContains(failure.message(), text); };
+  if (absl::IsResourceExhausted(failure) && (says("larger than max") || says("exceeds maximum size")))
+    return absl::StatusCode::kOutOfRange;
+  if (absl::IsUnavailable(failure) && says("Exceeds maximum queue size"))
+    return absl::StatusCode::kResourceExhausted;
+  return failure.code();
+}
+
 template <class Response>
 absl::StatusOr<Response> Ask(const ScorerSpec& spec, const char* method,
                              const google::protobuf::MessageLite& request, Duration timeout) {
   thread_local Connections connections;
   const absl::StatusOr<std::string> bytes = connections.Call(spec.server, method, request, timeout);
   if (!bytes.ok())
-    return absl::Status(bytes.status().code(), absl::StrCat(method, " failed: ", bytes.status().ToString()));
+    return absl::Status(CodeOf(bytes.status()), absl::StrCat(method, " failed: ", bytes.status().ToString()));
   Response response;
   if (!response.ParseFromString(*bytes)) return absl::InternalError(absl::StrCat(method, " gave nonsense"));
   return response;
@@ -188,7 +206,12 @@ class ServedModel final : public Model {
     }
     const bool scouts = due != kNever && TakeScoutsTurn();
     auto response = Infer(request, due, scouts);
-    if (scouts && !response.ok()) response = Infer(request, due, /*scouts=*/false);
+    const auto busy = [&] { return absl::IsResourceExhausted(response.status()); };
+    if (scouts && !response.ok() && !busy()) response = Infer(request, due, /*scouts=*/false);
+    for (Duration pause = kFirstPause; due == kNever && busy() && pause <= kLastPause; pause *= 2) {
+      std::this_thread::sleep_for(pause);
+      response = Infer(request, due, /*scouts=*/false);
+    }
     if (!response.ok()) return response.status();
     for (int index = 0; index < response->outputs_size(); ++index) {
       const inference::Tensor& given = response->outputs(index);
@@ -207,7 +230,9 @@ class ServedModel final : public Model {
     if (gone_) return false;
     const auto metadata = AskMetadata(spec_, Version());
     // One that is slow to answer may only be busy.
-    if (!absl::IsDeadlineExceeded(metadata.status()) && !IsIn(metadata)) gone_ = true;
+    const bool busy =
+        absl::IsDeadlineExceeded(metadata.status()) || absl::IsResourceExhausted(metadata.status());
+    if (!busy && !IsIn(metadata)) gone_ = true;
     return !gone_;
   }
 
@@ -272,7 +297,7 @@ class ServedModel final : public Model {
           absl::UnavailableError(timed_out ? "the server did not answer in time"
                                            : "the server ran the version " + response->model_version());
     }
-    alarm_ = true;
+    if (!absl::IsResourceExhausted(response.status())) alarm_ = true;
     return response;
   }
 

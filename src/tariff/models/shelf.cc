@@ -3,13 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cmath>
 #include <tuple>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/disk/files.h"
-#include "tariff/models/made_up.h"
 #include "tariff/net/loop.h"
 
 namespace tariff::models {
@@ -33,21 +31,15 @@ std::string Subject(const std::string& name, const ScorerSpec& spec) {
                       spec.server, ")");
 }
 
-// A cold model may have failed only because the width of its made-up items was a guess.
-bool RunsAtWidthsOf(const Mapping& next, const Mapping& earlier) {
-  std::vector<int> widths;
-  widths.reserve(next.inputs().size());
-  for (const Input& input : next.inputs()) {
-    const auto same = std::ranges::find(earlier.inputs(), input.features, &Input::features);
-    widths.push_back(static_cast<int>(same != earlier.inputs().end() ? same->width : input.width));
-  }
-  const auto scores = MadeUp(next, next.run_items().value_or(kTellingItems), widths).Score();
-  return scores.ok() && !std::ranges::all_of(*scores, [](Exact score) { return std::isnan(score); });
+// A file with other inputs needs other dims, and the earlier one must stay all the same.
+bool SameButForDims(ScorerSpec spec, const ScorerSpec& other) {
+  spec.dims = other.dims;
+  return spec == other;
 }
 
 void RetimeIfUnrun(const Shelf::Version& version) {
   const bool wanted = version.used_at.load() > Now() - kLooksUnrun * Shelf::kLookPeriod;
-  if (!version.warm() || !version.mapping.whole() || !wanted || ++version.looks_unrun < kLooksUnrun) return;
+  if (!version.mapping.whole() || !wanted || ++version.looks_unrun < kLooksUnrun) return;
   version.looks_unrun = 0;
   if (const std::optional<double> item_us = Retime(version)) version.latest_item_us = *item_us;
 }
@@ -58,29 +50,18 @@ void Shelf::Backoff::OnFailure(int64_t look) { retry_at = look + std::min(++fail
 
 bool Shelf::Slot::Serves() const { return !kept.empty() && !kept.front().rests; }
 
-Shelf::Grade Shelf::GradeOf(const Checked& checked) {
-  if (!checked.warm()) return Grade::kCold;
-  return checked.gave_numbers ? Grade::kSound : Grade::kOnlyNans;
-}
-
 // Made-up items may lie outside what a model is for, so they count only against one that did better.
 absl::Status Shelf::CheckNoWorse(const Checked& next, const Slot& slot) {
-  const Grade grade = GradeOf(next);
-  const auto excused = slot.excused.find(next.mapping.model().Version());
-  if (slot.kept.empty() || grade >= GradeOf(*slot.kept.front().version) ||
-      (excused != slot.excused.end() && grade >= excused->second) ||
-      (!next.warm() && RunsAtWidthsOf(next.mapping, slot.kept.front().version->mapping))) {
+  if (next.gave_numbers || slot.kept.empty() || !slot.kept.front().version->gave_numbers ||
+      slot.excused.contains(next.mapping.model().Version())) {
     return absl::OkStatus();
   }
   return absl::FailedPreconditionError(
-      absl::StrCat(next.warm() ? "it scores every made-up item as NaN" : "it fails on made-up items",
-                   "; if it takes only some values, state a sample"));
+      "it scores every made-up item as NaN; if it takes only some values, state a sample");
 }
 
 absl::Status Shelf::CheckBriefly(const std::shared_ptr<Model>& model, const Slot& slot) {
-  ScorerSpec spec = slot.spec;
-  spec.batch_items = std::min(spec.batch_items.value_or(kBriefItems), kBriefItems);
-  const absl::StatusOr<Checked> checked = WarmUp(spec, model);
+  const absl::StatusOr<Checked> checked = WarmUp(slot.spec, model, kBriefItems);
   return checked.ok() ? CheckNoWorse(*checked, slot) : checked.status();
 }
 
@@ -91,7 +72,7 @@ void Shelf::DropUnneeded(std::vector<Kept>& kept) {
   const Time last_use = used_at(std::ranges::max(kept, {}, used_at));
   std::erase_if(kept, [&](const Kept& one) {
     return one.version != newest &&
-           (one.version->mapping.spec() != newest->mapping.spec() ||
+           (!SameButForDims(one.version->mapping.spec(), newest->mapping.spec()) ||
             newest->mapping.TakesAllOf(one.version->mapping) ||
             last_use > std::max(used_at(one), one.version->passed_at) + kEarlierKept);
   });
@@ -178,8 +159,10 @@ void Shelf::UpdateAndLog(const std::string& name, Slot& slot) {
   const absl::Status fault = Update(name, slot);
   // A retry's text may differ by as little as the name of a temporary folder.
   if (fault.ok() || (slot.loads.failures > 1 && !slot.complaint.empty())) return;
-  const std::string complaint =
-      absl::StrCat(fault.message(), "; ", slot.Serves() ? "its earlier model stays" : "it gets no work");
+  std::string complaint(fault.message());
+  // Any further lines are for pasting.
+  complaint.insert(std::min(complaint.find('\n'), complaint.size()),
+                   slot.Serves() ? "; its earlier model stays" : "; it gets no work");
   if (std::exchange(slot.complaint, complaint) != complaint)
     spdlog::error("{}: {}", Subject(name, slot.spec), complaint);
 }
@@ -248,7 +231,7 @@ void Shelf::RestOrWake(const std::string& name, Slot& slot, Kept& kept) {
   const std::shared_ptr<Model> again = mapping.model().Reopen();
   if (!again) return;
   absl::StatusOr<Checked> checked = WarmUp(mapping.spec(), again);
-  if (!checked.ok() || GradeOf(*checked) < GradeOf(*before)) return;
+  if (!checked.ok() || (before->gave_numbers && !checked->gave_numbers)) return;
   kept = {std::make_shared<const Version>(*std::move(checked))};
   kept.version->used_at = before->used_at.load();
   slot.complaint.clear();
@@ -281,19 +264,14 @@ absl::Status Shelf::Load(const std::string& name, Slot& slot) {
 
 void Shelf::Serve(const std::string& name, Slot& slot, Checked checked) {
   const VersionPtr next = std::make_shared<const Version>(std::move(checked));
-  if (!slot.spec.server.empty() && GradeOf(*next) < Grade::kSound)
-    slot.excused[next->mapping.model().Version()] = GradeOf(*next);
+  if (!slot.spec.server.empty() && !next->gave_numbers) slot.excused.insert(next->mapping.model().Version());
   slot.kept.insert(slot.kept.begin(), Kept{next});
   DropUnneeded(slot.kept);
   slot.loaded = slot.seen;
   slot.complaint.clear();
   Publish(slot);
   const std::string subject = Subject(name, slot.spec);
-  if (next->warm()) {
-    spdlog::info("{} is loaded and warm, at {:.3g} us an item", subject, next->item_us);
-  } else {
-    spdlog::warn("{} is loaded but cold, since an input of any width has no sample", subject);
-  }
+  spdlog::info("{} is loaded and warm, at {:.3g} us an item", subject, next->item_us);
   if (slot.kept.size() > 1)
     spdlog::warn("{} has other inputs, so its earlier model stays for requests that fit only that", subject);
 }

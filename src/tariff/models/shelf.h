@@ -17,9 +17,9 @@ namespace tariff::models {
 // spec and is warm. A file is loaded only under the manifest that lay beside it. A load that fails is tried
 // again, ever more seldom.
 //
-// A version that has passed goes only once a later one has passed, and either no request needs it or the spec
-// has changed. No fault ends it: one that cannot run only rests, until it passes again. And whatever the
-// spec, the next must be no worse than the newest that is kept.
+// A version that has passed goes only once a later one has passed, and either no request needs it or more of
+// the spec than its dims has changed. No fault ends it: one that cannot run only rests, until it passes
+// again. And whatever the spec, the next must be no worse than the newest that is kept.
 class Shelf {
  public:
   struct Version : Checked {
@@ -84,8 +84,6 @@ class Shelf {
     bool rests = false;
     Backoff checks{};
   };
-  // How a version did on made-up items, worst first.
-  enum class Grade { kCold, kOnlyNans, kSound };
   struct Slot {
     // As the manifest now has it.
     ScorerSpec wanted;
@@ -97,8 +95,8 @@ class Shelf {
     absl::StatusOr<std::unique_ptr<ModelSource>> source;
     // The newest first. They may be of an earlier spec.
     std::vector<Kept> kept;
-    // By name, a server's versions that have passed with a low grade, to which it may go back.
-    std::map<std::string, Grade> excused;
+    // By name, a server's versions that have passed with only NaNs, to which it may go back.
+    std::set<std::string> excused;
     // The stamps at the last look, and of the newest version.
     std::optional<std::string> seen;
     std::optional<std::string> loaded;
@@ -110,7 +108,6 @@ class Shelf {
     bool Serves() const;
   };
 
-  static Grade GradeOf(const Checked& checked);
   static absl::Status CheckNoWorse(const Checked& next, const Slot& slot);
   static absl::Status CheckBriefly(const std::shared_ptr<Model>& model, const Slot& slot);
   static void DropUnneeded(std::vector<Kept>& kept);

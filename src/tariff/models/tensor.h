@@ -71,9 +71,11 @@ inline size_t SizeOf(Element number) {
 // A dimension below 0 may have any size.
 using Shape = std::vector<int64_t>;
 
+constexpr bool IsOpen(int64_t size) { return size < 0; }
+
 inline std::string FormatShape(const Shape& shape) {
   const auto dimension = [](std::string* out, int64_t size) {
-    *out += size < 0 ? "?" : std::to_string(size);
+    *out += IsOpen(size) ? "?" : std::to_string(size);
   };
   return "[" + absl::StrJoin(shape, ", ", dimension) + "]";
 }

@@ -10,6 +10,7 @@
 #include "absl/strings/str_cat.h"
 #include "references.pb.h"
 #include "tariff/disk/files.h"
+#include "tariff/models/onnx/data_names.h"
 #include "tariff/models/onnx/empty_guards.h"
 #include "tariff/models/onnx/onnx_model.h"
 
@@ -68,10 +69,16 @@ class OnnxFile final : public ModelSource {
   }
 
   absl::StatusOr<std::unique_ptr<Model>> Load() override {
+    const absl::StatusOr<std::string> stamp = Stamp();
     absl::StatusOr<std::string> bytes = ReadFile(file_, kMostModelBytes);
     if (!bytes.ok()) return bytes.status();
     if (absl::Status read = ReadAndGuard(*bytes); !read.ok()) return read;
-    return external_.empty() ? LoadOnnxBytes(*bytes, classes_) : LoadCopy(*bytes);
+    if (external_.empty()) return LoadOnnxBytes(*bytes, classes_);
+    DataNames names(file_, *bytes);
+    absl::StatusOr<std::unique_ptr<Model>> model = LoadCopy(*bytes, names);
+    // Files that changed meanwhile may have been half written, and are loaded again.
+    if (model.ok() && Stamp() == stamp) names.Remember();
+    return model;
   }
 
  private:
@@ -99,7 +106,7 @@ class OnnxFile final : public ModelSource {
 
   // ONNX Runtime maps external data into memory, so the next version would be written into this one as it
   // serves. A copy that has been deleted cannot change.
-  absl::StatusOr<std::unique_ptr<Model>> LoadCopy(const std::string& bytes) const {
+  absl::StatusOr<std::unique_ptr<Model>> LoadCopy(const std::string& bytes, DataNames& names) const {
     std::error_code error;
     std::string folder = fs::temp_directory_path(error) / "tariff-model-XXXXXX";
     if (error || mkdtemp(folder.data()) == nullptr)
@@ -112,6 +119,7 @@ class OnnxFile final : public ModelSource {
         return absl::FailedPreconditionError(absl::StrCat("cannot copy its external data ", location.string(),
                                                           " to ", folder, ": ", error.message()));
       }
+      if (absl::Status same = names.Add(location, folder / location); !same.ok()) return same;
     }
     const fs::path copy = folder / file_.filename();
     if (absl::Status written = WriteFile(copy, bytes); !written.ok()) return written;

@@ -4,11 +4,21 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <optional>
 
+#include "absl/strings/match.h"
+#include "tariff/models/empty_lists.h"
+#include "tariff/models/invalid.h"
 #include "tariff/models/onnx/division_trap.h"
+#include "tariff/models/onnx/watchdog.h"
+#include "tariff/net/loop.h"
 
 namespace tariff::models {
 namespace {
+
+// A late run that is shorter than this may end by itself, so that a stall counts as no failure of the model.
+constexpr Duration kShortestStopped = FromMillis(50);
 
 // In the order of Element.
 constexpr std::array kTypes = {ONNX_TENSOR_ELEMENT_DATA_TYPE_FLOAT,   ONNX_TENSOR_ELEMENT_DATA_TYPE_DOUBLE,
@@ -116,23 +126,41 @@ class OnnxModel final : public Model {
 
   const Signature& signature() const override { return signature_; }
 
-  absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& output, Time /*due*/) override
-      try {
+  absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& output, Time due) override {
+    Ort::RunOptions options;
+    std::atomic<bool> stopped = false;
+    std::optional<Watchdog> watchdog;
+    // ONNX Runtime looks at the flag between two operators, also in a loop's body.
+    if (due != kNever) {
+      watchdog.emplace(std::max(due, Now() + kShortestStopped), [&] {
+        stopped = true;
+        options.SetTerminate();
+      });
+    }
+    absl::StatusOr<Tensor> result = RunWith(options, inputs, output);
+    if (!result.ok() && stopped)
+      return absl::DeadlineExceededError("a run was stopped when its request was due");
+    if (absl::StrContains(result.status().message(), kTakesNoEmptyList))
+      return Invalid(kUnsupportedEmptyList, ": ", result.status().message());
+    return result;
+  }
+
+ private:
+  absl::StatusOr<Tensor> RunWith(const Ort::RunOptions& options, std::vector<Tensor>& inputs,
+                                 const std::string& output) try {
     std::vector<Ort::Value> values;
     values.reserve(inputs.size());
     for (Tensor& input : inputs) values.push_back(ValueOf(input));
     const char* output_name = output.c_str();
     Ort::Value result(nullptr);
     const DivisionTrap trap;
-    session_.Run(Ort::RunOptions(nullptr), input_names_.data(), values.data(), values.size(), &output_name,
-                 &result, 1);
+    session_.Run(options, input_names_.data(), values.data(), values.size(), &output_name, &result, 1);
     return result.IsTensor() ? TensorOf(result) : TensorOfMaps(result, maps_.at(output));
   } catch (const Ort::Exception& error) {
     const bool rejected = error.GetOrtErrorCode() == ORT_INVALID_ARGUMENT;
     return rejected ? absl::InvalidArgumentError(error.what()) : absl::InternalError(error.what());
   }
 
- private:
   // Several threads may run it at once.
   Ort::Session session_;
   Signature signature_;

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <functional>
@@ -18,6 +17,7 @@ struct Lists final : Model {
   const Signature& signature() const override { return ports; }
   absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& /*output*/,
                              Time /*due*/) override {
+    ++runs;
     Tensor& x = inputs.front();
     const std::span<float> values = ValuesOf(x);
     if (rejects(x.shape, values)) return absl::InvalidArgumentError("it cannot run that");
@@ -37,6 +37,7 @@ struct Lists final : Model {
 
   bool items_first = true;
   float noise = 0;
+  int runs = 0;
   std::function<bool(const Shape&, std::span<float>)> rejects = [](auto&&...) { return false; };
   Signature ports{{{"x", Element::kFloat, {-1, -1}}}, {{"y", Element::kFloat, {-1, -1}}}};
 };
@@ -46,7 +47,14 @@ class Layouts : public testing::Test {
   // Empty if the request is an error.
   std::vector<Exact> Scores(const Floats& x) {
     spec_.listwise = spec_.listwise.value_or(true);
+    const Dims list =
+        model_->items_first ? Dims{{Axis::kItems}, {Axis::kBatch}} : Dims{{Axis::kBatch}, {Axis::kItems}};
+    spec_.dims["x"] = list;
+    spec_.dims["y"] = model_->ports.outputs.front().shape.size() == 1 ? Dims{{Axis::kItems}} : list;
+    for (const Port& input : model_->ports.inputs)
+      spec_.dims.try_emplace(input.name, Dims{{Axis::kBatch}, {Axis::kLength}});
     const Checked checked = WarmUp(spec_, model_).value();
+    trials_ = model_->runs;
     v1::Candidates candidates;
     candidates.mutable_ids()->Resize(static_cast<int>(x.size()), 0);
     (*candidates.mutable_features())["x"].mutable_floats()->Add(x.begin(), x.end());
@@ -61,18 +69,20 @@ class Layouts : public testing::Test {
 
   void ServeWithRowsUpTo(int most) {
     spec_.server = "127.0.0.1:1";
+    if (model_->items_first) spec_.batch_items = most;
     model_->rejects = [most](const Shape& shape, auto /*values*/) { return shape.front() > most; };
   }
 
   ScorerSpec spec_;
+  int trials_ = 0;
   const std::shared_ptr<Lists> model_ = std::make_shared<Lists>();
 };
-using KnownBugOfLayouts = Layouts;
 
 using testing::ElementsAre;
 using testing::IsEmpty;
 
 TEST_F(Layouts, AListThatTheModelRejectsIsNotScoredItemByItem) {
+  spec_.samples["x"].numbers = {1};
   model_->rejects = [](const Shape& shape, std::span<float> values) {
     return shape.front() > 1 && std::ranges::min(values) < 1;
   };
@@ -86,9 +96,9 @@ TEST_F(Layouts, NorIsOneThatIsTooLongForItsServer) {
   EXPECT_THAT(Scores({9, 2, 3, 4, 1, 1, 1, 1, 1}), IsEmpty());
 }
 
-TEST_F(KnownBugOfLayouts, NorIsOneWhoseHeadShowsNothing) {
+TEST_F(Layouts, NorIsOneWhoseHeadShowsNothing) {
   ServeWithRowsUpTo(4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Scores({1, 2, 3, 4, 9}), IsEmpty()), "is empty");
+  EXPECT_THAT(Scores({1, 2, 3, 4, 9}), IsEmpty());
 }
 
 TEST_F(Layouts, AServersLargestBatchLimitsNoListThatLiesAlongTheSecondAxis) {
@@ -114,41 +124,26 @@ TEST_F(Layouts, ARepeatedUserIsNoEffectOfTheList) {
 TEST_F(Layouts, NorIsNoiseThatComesWithTheSizeOfABatch) {
   model_->items_first = false;
   model_->noise = 0.004F;
+  spec_.server = "127.0.0.1:1";
   EXPECT_THAT(Scores({1, 2, 9}), ElementsAre(5, 6, 13));
 }
 
-TEST_F(Layouts, NoRequestWaitsForTrialsOfWhatTheNamesSettle) {
-  model_->ports = {
-      {{"x", Element::kFloat, {-1, -1}, {"n", "w"}}, {"user", Element::kFloat, {-1, 1}, {"n", ""}}},
-      {{"y", Element::kFloat, {-1}, {"n"}}}};
-  int64_t most_rows = 0;
-  model_->rejects = [&](const Shape& shape, std::span<float> values) {
-    if (std::ranges::min(values) < 1) return true;
-    most_rows = std::max(most_rows, shape.front());
-    return false;
-  };
-  EXPECT_THAT(Scores({1, 9}), testing::SizeIs(2));
-  EXPECT_EQ(most_rows, 2);
-}
-
-TEST_F(KnownBugOfLayouts, AFirstRequestWaitsForFewTrials) {
+TEST_F(Layouts, AFirstRequestWaitsForNoTrials) {
   for (int input = 0; input < 7; ++input) {
     const std::string name = "user" + std::to_string(input);
     model_->ports.inputs.push_back({name, Element::kFloat, {-1, 1}});
     spec_.inputs[name] = {"user"};
   }
   model_->ports.outputs.front().shape = {-1};
-  int runs = 0;
-  model_->rejects = [&](const Shape& /*shape*/, std::span<float> values) {
-    if (std::ranges::min(values) < 1) return true;
-    ++runs;
-    return false;
+  model_->rejects = [](const Shape& /*shape*/, std::span<float> values) {
+    return std::ranges::min(values) < 1;
   };
-  EXPECT_THAT(Scores({1, 9}), testing::SizeIs(2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(runs, 100), "runs");
+  spec_.samples["x"].numbers = {1};
+  EXPECT_THAT(Scores({1, 9}), ElementsAre(15, 23));
+  EXPECT_EQ(model_->runs - trials_, 1);
 }
 
-TEST_F(KnownBugOfLayouts, AServedListMayHaveASampleOfAWholeHistory) {
+TEST_F(Layouts, AServedListMayHaveASampleOfAWholeHistory) {
   model_->items_first = false;
   model_->ports.inputs.push_back({"user", Element::kFloat, {-1, -1}});
   model_->rejects = [](const Shape& shape, auto /*values*/) { return shape.front() > 1; };
@@ -156,16 +151,15 @@ TEST_F(KnownBugOfLayouts, AServedListMayHaveASampleOfAWholeHistory) {
   spec_.samples["user"].numbers = {1, 5, 0};
   EXPECT_THAT(Scores({1, 2, 3}), ElementsAre(11, 12, 13));
   spec_.server = "127.0.0.1:1";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(WarmUp(spec_, model_).status(), absl::OkStatus()),
-                          "must hold one item's");
+  EXPECT_THAT(Scores({1, 2, 3}), ElementsAre(11, 12, 13));
 }
 
-TEST_F(KnownBugOfLayouts, AServedModelOfIndependentItemsGetsItsUserOnce) {
+TEST_F(Layouts, AServedModelOfIndependentItemsGetsItsUserOnce) {
   model_->items_first = false;
   model_->ports.inputs.push_back({"user", Element::kFloat, {-1, 1}});
   spec_.server = "127.0.0.1:1";
   spec_.listwise = false;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Scores({1, 2, 3}), ElementsAre(11, 12, 13)), "31, 32, 33");
+  EXPECT_THAT(Scores({1, 2, 3}), ElementsAre(11, 12, 13));
 }
 
 }  // namespace

@@ -1,0 +1,48 @@
+# Declaring a model's meaning
+
+The host used to [find a model's layout](finding-a-layout.md) by trials. An independent, model-run check still got wrong rankings, with every dimension named: two towers came back in the order sent,
+other callers' histories decided over 80% of rankings, a history's two features lay end to end, and a listwise model was split. Of 1,500 generated models, 139 gave some wrong answer.
+Two models can have the same graph and mean different things, so no search can be right.
+
+## The rule
+
+`models.toml` names each dimension: `items`, `batch`, `length` or `width`. Tensors follow from that alone. Names and trials may refuse a declaration, and never change it.
+
+## Options that lost
+
+- **Trust the file's names.** Most exports call the items `batch`, some give a history the items' name, and servers have no names.
+- **Prefill the likeliest reading.** The host's own advice, to state a `column`, had produced the ranking in the order sent. Lines are now complete only if the file uses the manifest's four words,
+  with `items` among them. Anything else is a `"?"`, which the parser rejects.
+- **Free names, matched between inputs.** A misspelt `item` would become a length of its own. A closed list makes it an error.
+- **Take the second of two columns.** That ranks `[click, hide]` upside down. Two columns now need no `column` only while each row adds up to 1.
+- **Let `batch_items` without `listwise` load, and fail longer stages.** More manifests would keep working, but a later policy would break them while they serve.
+- **Refuse only changed external data.** `cp` writes `m.onnx` before `m.onnx.data`, so a new graph over old data is the likelier mix. Both are refused. A graph that changes alone needs a new name of data too.
+
+## How it was checked
+
+PyTorch 2.10 exported 24 rankers with both of its exporters, which gave 45 files. They include attention over a history, a bag, a GRU, transformers with the batch first and second, and two heads.
+A real host served each under every choice of `items`, `batch` or `length` for its inputs' open dimensions, and each value of `listwise`. Seven requests were compared with PyTorch's scores.
+
+| declarations | refused at the load | only errors or right scores | all exact | some wrong score |
+| --- | --- | --- | --- | --- |
+| 1,596 mistaken, first design | 1,437 | 140 | 13 | 6 |
+| the same, last design | 1,505 | 78 | 13 | 0 |
+| 123 right, last design | 19 | 0 | 104 | 0 |
+
+The 19 are of eight files in which the TorchScript exporter had fixed a transformer's length, so they run at no other. Of the 45 files, 11 need no key. The printed lines were pasted unchanged for the other 34:
+24 were exact, and 10 were refused. The last design was fitted to these files, so its 0 is no forecast for others.
+
+## Wrong guesses
+
+- **A model that rejects made-up items could still load "cold".** Three of the six wrong declarations got past every check that way, and 54 more loaded only to call sound requests malformed. Such a model now needs a `sample`.
+  That also deleted the grades of versions.
+- **Runs would catch a history that is declared as items.** With `listwise = true` they cannot, which gave the other three. The file's names catch it if they are `length` and `items`.
+- **Adding 1 to a list's ends would show whether a model reads it.** A maximum ignored that, and a right declaration was refused. The check now draws the later entries anew, twelve times.
+- **Any change of keys should end the earlier version.** A new input needs new `dims`, so that would have failed each caller who does not send it yet.
+
+## What no check catches
+
+- A history that is declared as `items` under `listwise = true`, in a file with other names. A request with one entry is then ranked wrongly, and longer ones are errors.
+- Swapped `items` and `batch`, or a false `listwise = false`, where made-up values show no effect of the list.
+- A wrong `column`, or features in the wrong order.
+- A host that starts in the middle of a copy over the same names of external data.

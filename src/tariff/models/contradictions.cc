@@ -1,0 +1,210 @@
+#include "tariff/models/contradictions.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "absl/strings/match.h"
+#include "tariff/models/invalid.h"
+#include "tariff/models/lines_to_add.h"
+#include "tariff/models/made_up.h"
+
+namespace tariff::models {
+namespace {
+
+using Scores = std::vector<Exact>;
+
+// An effect of the list is one that passes the sum of these three.
+constexpr Exact kOfRange = 0.02;
+constexpr Exact kTimesNoise = 4;
+// Of the largest score. An accelerator may compute in 16 bits, and with another kernel for each size.
+constexpr Exact kRoundingOfFiles = 1e-3;
+constexpr Exact kRoundingOfServers = 2e-2;
+
+constexpr int kItems = 8;
+// The first entry may happen to be the one that a maximum picks.
+constexpr int kDraws = 12;
+// The first few ids are often padding. A server gets none above 1, since one outside a table can end it.
+constexpr int kIdsOfFiles = 8;
+constexpr int kIdsOfServers = 2;
+
+constexpr const char* kIfRight = ". If the dims are right, write 1 for the dimension that is always 1";
+
+// A score that is scaled by the list's range is NaN in a list of one.
+Exact Distance(Exact a, Exact b) {
+  if (std::isnan(a) != std::isnan(b)) return INFINITY;
+  return a == b || std::isnan(a) ? 0 : std::abs(a - b);
+}
+
+Exact Distance(const Scores& a, const Scores& b) {
+  Exact most = 0;
+  for (size_t at = 0; at < a.size(); ++at) most = std::max(most, Distance(a[at], b[at]));
+  return most;
+}
+
+// Varies the items' whole numbers as far as the model takes them, and gives their scores.
+absl::StatusOr<Scores> Vary(const Mapping& mapping, MadeUp& items) {
+  absl::StatusOr<Scores> scores;
+  for (const int limit : {mapping.spec().server.empty() ? kIdsOfFiles : kIdsOfServers, 2, 1}) {
+    items.VaryWholeNumbers(limit);
+    scores = items.Score();
+    if (scores.ok() || DidNotRun(scores.status()) || absl::IsFailedPrecondition(scores.status())) break;
+  }
+  return scores;
+}
+
+int ItemsOf(const Mapping& mapping) { return std::min(mapping.run_items().value_or(kItems), kItems); }
+
+// Whether items plainly score otherwise alone than together. False proves nothing.
+absl::StatusOr<bool> ItemsInteract(const Mapping& mapping) {
+  MadeUp items(mapping, ItemsOf(mapping));
+  const absl::StatusOr<Scores> together = Vary(mapping, items);
+  if (!together.ok()) return together.status();
+  Scores alone;
+  for (int item = 0; item < std::ssize(*together); ++item) {
+    const absl::StatusOr<Scores> own = items.Score({&item, 1});
+    if (!own.ok()) return own.status();
+    alone.push_back(own->front());
+  }
+  const absl::StatusOr<Scores> again = items.Score();
+  if (!again.ok()) return again.status();
+  Scores finite = *together;
+  std::erase_if(finite, [](Exact score) { return !std::isfinite(score); });
+  if (finite.empty()) return false;
+  const auto [least, most] = std::ranges::minmax(finite);
+  const Exact rounding = mapping.spec().server.empty() ? kRoundingOfFiles : kRoundingOfServers;
+  return Distance(*together, alone) > kOfRange * (most - least) + kTimesNoise * Distance(*together, *again) +
+                                          rounding * std::max(-least, most);
+}
+
+// Whether the entries after the first of the input's list move any score. Nothing if a run fails.
+std::optional<bool> ReadsOn(const Mapping& mapping, size_t input) {
+  MadeUp items(mapping, ItemsOf(mapping));
+  if (!Vary(mapping, items).ok()) return std::nullopt;
+  for (int draw = 0; draw < kDraws; ++draw) {
+    items.Redraw(input, 0);
+    const absl::StatusOr<Scores> before = items.Score();
+    items.Redraw(input, 1);
+    const absl::StatusOr<Scores> after = items.Score();
+    if (!before.ok() || !after.ok()) return std::nullopt;
+    if (Distance(*before, *after) > 0) return true;
+  }
+  return false;
+}
+
+// The input's dims with `axis` moved to another dimension that the model leaves open, and a batch in its
+// place.
+std::optional<Dims> Moved(const Input& input, Axis axis) {
+  Dims dims = input.dims;
+  const auto from = std::ranges::find(dims, Dim{axis});
+  for (size_t to = 0; to < dims.size() && from != dims.end(); ++to) {
+    const bool spare = dims[to].axis == Axis::kBatch || dims[to] == Dim{Axis::kWidth};
+    if (!spare || !IsOpen(input.port.shape[to])) continue;
+    dims[to] = std::exchange(*from, {Axis::kBatch});
+    return dims;
+  }
+  return std::nullopt;
+}
+
+// Nothing if it cannot be tried. A server may join calls along their first dimension, where uneven sizes
+// would shift other callers' rows.
+std::optional<Mapping> ToTry(const ScorerSpec& spec, const std::shared_ptr<Model>& model) {
+  absl::StatusOr<Mapping> mapping = Mapping::Make(spec, model);
+  if (!mapping.ok()) return std::nullopt;
+  const auto first = [](const Input& input) { return input.dims.empty() ? Dim{} : input.dims.front(); };
+  const auto has_one_row = [&](const Input& input) { return first(input).size == 1; };
+  const auto has_items = [&](const Input& input) { return first(input).axis == Axis::kItems; };
+  const bool even = std::ranges::all_of(mapping->inputs(), has_one_row) ||
+                    std::ranges::all_of(mapping->inputs(), has_items);
+  return spec.server.empty() || even ? std::optional(*std::move(mapping)) : std::nullopt;
+}
+
+// For a model whose items do not interact as declared. With its items along its batch, it would get lists of
+// one.
+absl::Status CheckAxisOfItems(const Mapping& mapping, const std::shared_ptr<Model>& model) {
+  ScorerSpec other = mapping.spec();
+  std::string lines;
+  for (const Input& input : mapping.inputs()) {
+    Dims& dims = other.dims[input.port.name] = input.dims;
+    if (const std::optional<Dims> moved = Moved(input, Axis::kItems)) {
+      dims = *moved;
+      absl::StrAppend(&lines, lines.empty() ? "" : " and ", DimsKey(input.port.name), " = ",
+                      FormatDims(dims));
+    } else {
+      std::ranges::replace(dims, Dim{Axis::kItems}, Dim{Axis::kBatch});
+    }
+  }
+  const std::optional<Mapping> tried = lines.empty() ? std::nullopt : ToTry(other, model);
+  if (!tried || !ItemsInteract(*tried).value_or(false)) return absl::OkStatus();
+  return Invalid("its items affect each other's scores with ", lines,
+                 ", and not as declared, where each may be a list of its own", kIfRight);
+}
+
+// With a history along its batch, a model may read only one entry.
+absl::Status CheckAxisOfLists(const Mapping& mapping, const std::shared_ptr<Model>& model) {
+  for (size_t index = 0; index < mapping.inputs().size(); ++index) {
+    const Input& input = mapping.inputs()[index];
+    const std::optional<Dims> moved = Moved(input, Axis::kLength);
+    if (!moved) continue;
+    ScorerSpec other = mapping.spec();
+    other.dims[input.port.name] = *moved;
+    const std::optional<Mapping> tried = ToTry(other, model);
+    if (tried && ReadsOn(mapping, index) == false && ReadsOn(*tried, index) == true) {
+      return Invalid("it reads a whole list with ", DimsKey(input.port.name), " = ", FormatDims(*moved),
+                     ", and only its first entry as declared", kIfRight);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status CheckAgainstNames(const Mapping& mapping) {
+  const auto with_items_named = [&](std::string_view name) {
+    return std::ranges::find_if(mapping.inputs(), [&](const Input& input) {
+      return input.per_item &&
+             NameOf(input.port, FindAxis(input.dims, Axis::kItems) - input.dims.data()) == name;
+    });
+  };
+  const auto none = mapping.inputs().end();
+  if (const auto list = with_items_named("length"); list != none && with_items_named("items") != none) {
+    return Invalid(DimsKey(list->port.name), R"( has "items" where the model has "length", )",
+                   R"(and the model calls another dimension "items")");
+  }
+  for (const Input& input : mapping.inputs()) {
+    bool named_elsewhere = false;
+    bool declared_elsewhere = false;
+    for (size_t at = 0; at < input.dims.size(); ++at) {
+      const bool named = absl::StartsWithIgnoreCase(NameOf(input.port, at), "batch");
+      const bool declared = input.dims[at].axis == Axis::kBatch && IsOpen(input.port.shape[at]);
+      named_elsewhere = named_elsewhere || (named && !declared);
+      declared_elsewhere = declared_elsewhere || (declared && !named);
+    }
+    if (named_elsewhere && declared_elsewhere) {
+      return Invalid(DimsKey(input.port.name), " is ", FormatDims(input.dims),
+                     ", but the model calls another of those dimensions its batch", kIfRight);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckAgainstRuns(const Mapping& mapping, const std::shared_ptr<Model>& model) {
+  const absl::StatusOr<bool> interact = ItemsInteract(mapping);
+  if (DidNotRun(interact.status()) || absl::IsFailedPrecondition(interact.status())) return interact.status();
+  // The model may reject these values, and no others.
+  if (!interact.ok()) return absl::OkStatus();
+  const std::optional<bool> listwise = mapping.spec().listwise;
+  // A history that is declared as the items' looks the same, and would be repeated for each.
+  const bool several = std::ranges::count_if(mapping.inputs(), &Input::per_item) > 1;
+  if (*interact && !listwise.value_or(!several)) {
+    return Invalid(
+        "an item's score depends on the other items. ",
+        several ? R"(If an input with "items" in its dims is a history, name that "length". Otherwise state)"
+                : "State",
+        " listwise = true, also for a model that is only quantized dynamically");
+  }
+  if (absl::Status axis = *interact ? absl::OkStatus() : CheckAxisOfItems(mapping, model); !axis.ok())
+    return axis;
+  return CheckAxisOfLists(mapping, model);
+}
+
+}  // namespace tariff::models

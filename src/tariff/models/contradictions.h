@@ -1,0 +1,17 @@
+#pragma once
+
+#include <memory>
+
+#include "tariff/models/mapping.h"
+
+namespace tariff::models {
+
+// Looks for signs that a declaration which runs is wrong all the same. A sign can only refuse a model, and
+// never changes how it is fed.
+
+// By the names that the model gives its dimensions.
+absl::Status CheckAgainstNames(const Mapping& mapping);
+// By what made-up items do to each other's scores. `mapping` is of `model`, and has scored such items.
+absl::Status CheckAgainstRuns(const Mapping& mapping, const std::shared_ptr<Model>& model);
+
+}  // namespace tariff::models

@@ -396,7 +396,7 @@ class TestAModelThatTakesNoMadeUpItems:
         nodes = [models.node("Concat", ["x", "user"], ["both"], axis=1),
                  models.node("ReduceSum", ["both", "one"], ["rows"]),
                  models.node("ReduceSum", ["seen"], ["sum"]), models.node("Add", ["rows", "sum"], ["own"])]
-        inputs = {"x": ["n", "width"], "user": ["n", 2], "seen": ["h"]}
+        inputs = {"x": ["n", 1], "user": ["n", 2], "seen": ["h"]}
         serve_rejecting_zeros(shop, nodes, inputs, "listwise = false", named)
         assert shop.scores(IDS, {"user": [1, 2], "seen": [10]}, x=IDS) == {7: 20, 8: 21, 9: 22}
 

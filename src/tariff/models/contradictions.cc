@@ -27,7 +27,8 @@ constexpr int kDraws = 12;
 constexpr int kIdsOfFiles = 8;
 constexpr int kIdsOfServers = 2;
 
-constexpr const char* kIfRight = ". If the dims are right, write 1 for the dimension that is always 1";
+constexpr const char* kIfRight =
+    ". If the dims are right, write the other open dimension's size as a number, which is 1 for a batch";
 
 // A score that is scaled by the list's range is NaN in a list of one.
 Exact Distance(Exact a, Exact b) {

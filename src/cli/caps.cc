@@ -55,8 +55,6 @@ void AddSet(CLI::App& family, const std::shared_ptr<Flags>& flags) {
     flags->in_lanes ? cap.set_lanes(flags->amount) : cap.set_share(flags->amount);
     if (flags->length)
       request.set_cap_seconds(absl::ToInt64Seconds(absl::Ceil(*flags->length, absl::Seconds(1))));
-    // Only a coordinator of an earlier release goes by this end.
-    if (flags->length) flags->until = flags->from.value_or(absl::Now()) + *flags->length;
     if (flags->from) cap.set_start(absl::ToUnixSeconds(*flags->from));
     if (flags->until) cap.set_end(absl::ToUnixSeconds(*flags->until));
     return request;

@@ -195,7 +195,6 @@ class Submission {
       for (const wire::Policy* policy : {&current.policy(), &request->apply().policy()}) {
         if (absl::Status known = CheckSettingsKnown(*policy); !known.ok()) return known;
       }
-      CarryUnlistedDrains(current.policy(), *request->mutable_apply());
     }
     request->set_id(id_);
     request->set_conflicts(conflicts_);

@@ -11,10 +11,18 @@ namespace {
 
 using Number = std::shared_ptr<std::optional<uint32_t>>;
 
+// A product that has been removed may have left some.
+absl::StatusOr<wire::Models> StoredModels(const Operator& fleet, const std::string& product) {
+  absl::StatusOr<wire::Models> stored = fleet.Models(product);
+  if (!stored.ok() || !stored->models().empty()) return stored;
+  if (absl::Status known = CheckProductExists(fleet, product); !known.ok()) return known;
+  return stored;
+}
+
 // The newest if there is no number. 0 is no model.
 absl::StatusOr<wire::Model> Find(const Operator& fleet, const std::string& product,
                                  std::optional<uint32_t> number) {
-  const absl::StatusOr<wire::Models> stored = fleet.Models(product);
+  const absl::StatusOr<wire::Models> stored = StoredModels(fleet, product);
   if (!stored.ok()) return stored.status();
   for (const wire::Model& model : stored->models()) {
     if (!number || model.number() == *number || model.origin() == *number) return model;
@@ -27,13 +35,13 @@ absl::StatusOr<wire::Model> Find(const Operator& fleet, const std::string& produ
 void AddList(CLI::App& model) {
   CLI::App& command = *model.add_subcommand("list", "List the stored models, newest first, with their tests");
   Printer print = AddJsonFlag(command);
-  OnRun(command,
-        [print = std::move(print), product = AddProductFlag(command), connect = AddFleetFlags(command)] {
-          const absl::StatusOr<Operator> fleet = connect();
-          const absl::StatusOr<wire::Models> stored = fleet.ok() ? fleet->Models(*product) : fleet.status();
-          if (stored.ok()) print(*stored, FormatModels(*stored));
-          return stored.status();
-        });
+  OnRun(command, [print = std::move(print), product = AddProductFlag(command),
+                  connect = AddFleetFlags(command)] {
+    const absl::StatusOr<Operator> fleet = connect();
+    const absl::StatusOr<wire::Models> stored = fleet.ok() ? StoredModels(*fleet, *product) : fleet.status();
+    if (stored.ok()) print(*stored, FormatModels(*stored));
+    return stored.status();
+  });
 }
 
 void AddShow(CLI::App& model, const Number& number) {

@@ -8,6 +8,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "cli/commands.h"
+#include "tariff/admin/product_change.h"
 #include "tariff/admin/response.h"
 #include "tariff/net/certificates.h"
 #include "tariff/node/flags.h"
@@ -38,6 +39,12 @@ Printer AddJsonFlag(CLI::App& command) {
   return [json](const google::protobuf::Message& message, const std::string& text) {
     std::cout << (json->count() > 0 ? ToJson(message) + "\n" : text) << std::flush;
   };
+}
+
+absl::Status CheckProductExists(const Operator& fleet, const std::string& product) {
+  if (product.empty()) return absl::OkStatus();
+  const absl::StatusOr<wire::State> current = fleet.Read();
+  return current.ok() ? FindProduct(current->policy(), product).status() : current.status();
 }
 
 std::shared_ptr<const std::string> AddProductFlag(CLI::App& command, const std::string& help) {

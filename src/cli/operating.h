@@ -48,4 +48,7 @@ CLI::Validator Decimal();
 // Accepts a number of seconds. CLI::Range lets NaN through.
 CLI::Validator SecondsRange();
 
+// For a query that has found nothing: fails if that is because its `--product` is misspelt.
+absl::Status CheckProductExists(const Operator& fleet, const std::string& product);
+
 }  // namespace tariff::cli

@@ -5,6 +5,7 @@
 #include "absl/strings/numbers.h"
 #include "cli/commands.h"
 #include "cli/operating.h"
+#include "tariff/admin/nodes.h"
 #include "tariff/admin/product_change.h"
 #include "tariff/economy/catalog.h"
 #include "tariff/node/flags.h"
@@ -25,6 +26,7 @@ struct Flags {
   std::vector<std::string> names;
   double number = 0;
   bool shadow = false;
+  bool gone = false;
 };
 
 CLI::App& AddChange(CLI::App& parent, const std::string& name, const std::string& help,
@@ -92,16 +94,27 @@ void AddDrains(CLI::App& app, const std::shared_ptr<Flags>& flags) {
         request.mutable_drain()->mutable_names()->Add(flags->names.begin(), flags->names.end());
       });
   drain.footer("Example: tariff drain east/gen1/3 west --wait");
-  CLI::App& undrain = AddChange(
-      app, "undrain", "Let traffic back onto hosts, matchers or regions", [flags](Request& request) {
-        request.mutable_undrain()->mutable_names()->Add(flags->names.begin(), flags->names.end());
-      });
-  for (CLI::App* command : {&drain, &undrain}) {
-    command
-        ->add_option("names", flags->names,
-                     "Regions, hosts as REGION/CLASS/NAME, and matchers by their --cell label")
-        ->required();
-  }
+  const char* names = "Regions, hosts as REGION/CLASS/NAME, and matchers by their --cell label";
+  drain.add_option("names", flags->names, names)->required();
+
+  CLI::App& undrain = *app.add_subcommand("undrain", "Let traffic back onto hosts, matchers or regions");
+  undrain.add_option("names", flags->names, names);
+  undrain.add_flag("--gone", flags->gone, "Also the hosts that `tariff status --hosts` no longer lists");
+  undrain.parse_complete_callback([flags] {
+    if (flags->names.empty() && !flags->gone) throw CLI::RequiredError("names");
+  });
+  OnChange(undrain, [flags](const Operator& fleet, const wire::State& current) -> absl::StatusOr<Request> {
+    Request request;
+    auto& ended = *request.mutable_undrain()->mutable_names();
+    ended.Add(flags->names.begin(), flags->names.end());
+    if (flags->gone) {
+      const absl::StatusOr<wire::FleetStatus> status = fleet.Status("", /*with_nodes=*/true);
+      if (!status.ok()) return status.status();
+      for (std::string& name : DrainsOfGoneHosts(current, *status)) ended.Add(std::move(name));
+    }
+    if (absl::Status named = CheckUndrain(current, request); !named.ok()) return named;
+    return request;
+  });
 }
 
 void AddRetire(CLI::App& app, const std::shared_ptr<Flags>& flags) {

@@ -199,6 +199,10 @@ void AddHistory(CLI::App& policy, const FlagsPtr& flags) {
     const absl::StatusOr<wire::ChangeHistory> history =
         product->empty() ? fleet->History(query)
                          : ProductHistory(std::bind_front(&Operator::History, &*fleet), query, *product);
+    // A product that has been removed still has a history.
+    if (history.ok() && history->entries().empty()) {
+      if (absl::Status known = CheckProductExists(*fleet, *product); !known.ok()) return known;
+    }
     if (history.ok()) print(*history, FormatHistory(*history));
     return history.status();
   });

@@ -113,7 +113,7 @@ TEST_F(ChangeTest, IfVersionCountsChangesAndNotPlans) {
 }
 
 TEST_F(ChangeTest, ARetryDoesNotUndoALaterChange) {
-  const std::string first = "id: 7 if_version: 1 sent_after: 1 budget { share: 0.8 }";
+  const std::string first = "id: 7 if_version: 1 sent_after: 1 seen {} in_doubt: true budget { share: 0.8 }";
   EXPECT_EQ(Submit(first).value().version(), 2);
   for (int id = 100; id < 100 + kRememberedChanges; ++id) {
     EXPECT_EQ(Submit(first).value().version(), 2);
@@ -122,8 +122,8 @@ TEST_F(ChangeTest, ARetryDoesNotUndoALaterChange) {
   }
   EXPECT_EQ(Submit(first).status().code(), StatusCode::kUnknown);
   EXPECT_EQ(policy().fleet_budget(), 0.6);
-  EXPECT_EQ(Submit("id: 8 sent_after: 2 budget { share: 0.5 }").status().code(),
-            StatusCode::kFailedPrecondition);
+  EXPECT_EQ(Submit("id: 8 sent_after: 2 seen {} budget { share: 0.5 }").status().code(),
+            StatusCode::kAborted);
 }
 
 TEST_F(ChangeTest, ApplyKeepsOverridesThatTheFileLacks) {

@@ -15,6 +15,7 @@
 #include "tariff/admin/power_caps.h"
 #include "tariff/admin/rollback.h"
 #include "tariff/admin/stage_change.h"
+#include "tariff/policy/budgets.h"
 #include "tariff/policy/cells.h"
 #include "tariff/policy/history_length.h"
 #include "tariff/policy/products.h"
@@ -72,13 +73,14 @@ class Commands : public testing::Test, protected PaperStore {
   void PlannerMoves(Rollout::Step to) {
     ASSERT_TRUE(Submit(MakeMove(TopLevelProduct(policy()), to), kPlannerAuthor).ok());
   }
-  // The planner stores what is due by then, and that these hosts have gone.
+  // The planner stores what is due by then. That of 0.5.0 also stored that these hosts had gone.
   void Pass(int64_t seconds, const std::vector<std::string>& gone = {}) {
     unix_seconds += seconds;
     Request request;
     *request.mutable_elapse() = DuePowerCaps(Clock(), policy());
-    request.mutable_elapse()->mutable_ended_drains()->Add(gone.begin(), gone.end());
-    if (request.elapse().ByteSizeLong() == 0) return;
+    if (request.elapse().ByteSizeLong() == 0 && gone.empty()) return;
+    auto& drained = *state.mutable_policy()->mutable_drained();
+    for (const std::string& name : gone) drained.erase(std::ranges::find(drained, name));
     ASSERT_TRUE(Submit(request, kPlannerAuthor).ok());
   }
   void AddAds() {
@@ -133,13 +135,13 @@ TEST_F(Commands, OnlyARetryInDoubtIsToldThatItsReceiptMayBeLost) {
   EXPECT_EQ(Submit(request).status().code(), StatusCode::kUnknown);
 }
 
-TEST_F(Commands, AnEarlierReleasesCommandCanCutButNotApply) {
-  const auto as_earlier = [&](Request request) {
-    request.set_sent_after(state.version());
-    return Submit(request).status();
-  };
-  EXPECT_THAT(as_earlier(Apply(policy())).ToString(), HasSubstr("upgrade it"));
-  EXPECT_TRUE(as_earlier(ParseRequest("budget { lanes: 2 }")).ok());
+TEST_F(Commands, ACommandFromBeforeTheFifthReleaseChangesNothing) {
+  const uint64_t version = state.version();
+  for (Request request : {Apply(policy()), ParseRequest("budget { lanes: 2 }")}) {
+    request.set_sent_after(version);
+    EXPECT_THAT(Submit(request).status().ToString(), HasSubstr("upgrade it"));
+  }
+  EXPECT_EQ(state.version(), version);
 }
 
 TEST_F(Commands, AnUndoAbortsAStagedChangeAcrossACapsEnd) {
@@ -504,25 +506,13 @@ TEST_F(RemovedClass, ItsReturnLeavesAStagedChangeAsItWas) {
   EXPECT_TRUE(ads().rollout().candidate().scorers(0).speed().contains("gen3"));
 }
 
-TEST_F(Commands, AnEndedStageStoresNoFigureThatAnEarlierReleaseWouldRefuse) {
-  Must(Staging(Widen));
-  Request promotion = MakeMove(TopLevelProduct(policy()), Rollout::PROMOTED);
-  wire::Findings& found = *promotion.mutable_move_stage()->mutable_findings();
-  found.mutable_worth()->set_rest(2);
-  found.mutable_net_worth()->set_rest(1);
-  Must(promotion);
-  EXPECT_TRUE(state.policy().rollout().findings().has_worth());
-  EXPECT_FALSE(state.policy().rollout().findings().has_net_worth());
-}
-
-// Routers of 0.4.0 take a policy only if all of `drained` are known places.
-TEST_F(Commands, AKeptDrainIsStoredWhereAnEarlierReleasePassesOverIt) {
+TEST_F(Commands, ADrainThatTheFifthReleaseStoredApartIsLikeAnyOther) {
   Must("drain { names: 'east/old/9' }");
   wire::Policy file = SamplePolicy();
   file.mutable_cells(2)->mutable_pools(0)->set_count(9);
   Must(Apply(file));
   const auto is_drained = [&] { return DrainedNames(state.policy()).contains("east/old/9"); };
-  EXPECT_THAT(state.policy().drained(), IsEmpty());
+  state.mutable_policy()->mutable_drained()->Swap(state.mutable_policy()->mutable_unlisted_drains());
   EXPECT_TRUE(is_drained());
   Must("undrain { names: 'east/old/9' }");
   EXPECT_FALSE(is_drained());
@@ -532,39 +522,18 @@ TEST_F(Commands, AKeptDrainIsStoredWhereAnEarlierReleasePassesOverIt) {
   EXPECT_THAT(state.policy().drained(), testing::ElementsAre("east/old/9"));
 }
 
-// Matchers of 0.4.0 would lease nothing under its share, while hosts waited for them to.
-TEST_F(Commands, APowerCapAboveTheHostBudgetIsStoredInLanesAndStillFollowsItsShare) {
+TEST_F(Commands, APowerCapThatTheFifthReleaseStoredInLanesStillFollowsItsShare) {
   Must("set_cap { name: 'heat' share: 0.95 }");
   ASSERT_LE(policy().host_budget(), 0.95);
-  EXPECT_DOUBLE_EQ(state.policy().power_caps(0).lanes(), 0.95 * 20);
+  EXPECT_DOUBLE_EQ(CapLanes(state.policy()).back().value_or(0), 0.95 * 20);
+  state.mutable_policy()->mutable_power_caps(0)->set_lanes(0.95 * 20);
+  state.mutable_policy()->mutable_power_caps(0)->set_stated_share(0.95);
   wire::Policy file = policy();
   EXPECT_EQ(file.power_caps(0).share(), 0.95);
   EXPECT_THAT(Diff(state.policy(), file), IsEmpty());
   file.mutable_cells(2)->mutable_pools(0)->set_count(9);
   Must(Apply(file));
-  EXPECT_DOUBLE_EQ(state.policy().power_caps(0).lanes(), 0.95 * 19);
-}
-
-// It does not read again after a conflict.
-TEST_F(Commands, AnEarlierReleasesCommandFailsOnlyBesideAnEditOfTheSameThing) {
-  uint64_t id = 1000;
-  const auto outcome = [&](const char* own, const char* other) {
-    Request earlier = ParseRequest(own);
-    earlier.set_id(++id);
-    earlier.set_sent_after(state.version());
-    Must(other);
-    Must("floor { price: 1 }");
-    return Submit(earlier).status().code();
-  };
-  EXPECT_EQ(outcome("set_cap { name: 'a' lanes: 3 }", "set_cap { name: 'b' lanes: 3 }"), StatusCode::kOk);
-  EXPECT_EQ(outcome("drain { names: 'east/old/1' }", "budget { lanes: 9 }"), StatusCode::kOk);
-  EXPECT_EQ(outcome("undrain { names: 'east/old/1' }", "drain { names: 'east/old/2' }"), StatusCode::kOk);
-  for (const auto& [own, other] :
-       {std::pair("set_cap { name: 'a' lanes: 4 }", "remove_cap: 'a'"),
-        {"budget { lanes: 12 }", "budget { lanes: 2 }"},
-        {"undrain { names: 'west-0' }", "drain { names: ['west-0', 'east/old/3'] }"},
-        {"drain { names: 'east/old/4' }", "drain { names: 'east/old/5' }"}})
-    EXPECT_EQ(outcome(own, other), StatusCode::kFailedPrecondition) << own;
+  EXPECT_DOUBLE_EQ(CapLanes(state.policy()).back().value_or(0), 0.95 * 19);
 }
 
 class RandomCommands : public Commands, public testing::WithParamInterface<int> {

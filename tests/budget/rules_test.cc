@@ -580,16 +580,13 @@ TEST_F(LeaseRules, ASessionThatLayUnreadShortensNoSublease) {
   EXPECT_GT(FromStamp(a_.Lease(now_, session_, kSublease).until_us()), now_ + kSublease - 1ms);
 }
 
-TEST_F(LeaseRules, AnOldCellsAllowanceLastsUntilAllItsMatchersAreNew) {
+// Release 0.5.0 stored one for each cell of 0.3.0, with that cell's matchers as heirs.
+TEST_F(LeaseRules, AStoredAllowanceOfAnOldCellStrandsNothing) {
   wire::Floors floors = Listing({{"b", 0}, {"cell", 0.6}});
   for (const char* heir : {"a", "b"}) floors.mutable_entries(1)->add_heirs(heir);
   Giver next(now_, {Version{2}, now_}, CapId(), kCap, floors);
-  now_ += 2 * kFloorTerm;
-  EXPECT_NEAR(PoolOfB(next, 2s), 0.4 * kCap, 1e-6);
-  next.OnVersion(now_, kCap, next.Propose(now_).value_or(floors));
-  EXPECT_NEAR(PoolOfB(next, 2s), 0.4 * kCap, 1e-6);
-
-  Report(a_, next);
+  now_ += 2 * kLeaseTerm;
+  PoolOfB(next, 2s);
   next.OnVersion(now_, kCap, next.Propose(now_).value());
   EXPECT_NEAR(PoolOfB(next, 2s), kCap, 1e-6);
 }

@@ -170,20 +170,6 @@ TEST_F(OneLink, AProductsLongestWaitFollowsThePulsesThoughNoRequestIsSent) {
   }
 }
 
-TEST_F(OneLink, AProductsLongestWaitFollowsTheResponsesOfAGatewayWhosePulsesStateNone) {
-  v1::RankResponse response;
-  response.set_tag(Ask(1s));
-  response.mutable_answer();
-  response.set_product_deadline_us(60'000);
-  Hear(response);
-  Hear(ServingPulse());
-  EXPECT_EQ(caller_->LongestWait({}), 60ms);
-  response = ServingPulse();
-  response.mutable_pulse()->mutable_deadlines();
-  Hear(response);
-  EXPECT_EQ(caller_->LongestWait({}), 180ms);
-}
-
 TEST_F(OneLink, EachSideOfAStagedChangeHasItsOwnDeadline) {
   v1::RankResponse response = ServingPulse();
   v1::Deadlines::Product& told = *response.mutable_pulse()->mutable_deadlines()->add_products();

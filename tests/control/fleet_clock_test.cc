@@ -20,7 +20,7 @@ class FleetClockTest : public testing::Test {
   void Tell(const FleetClock& from, FleetClock& to) const {
     wire::Control control;
     from.Tell(now_, 2, control);
-    to.Hear(now_, control.clocks(0).coordinator(), control);
+    to.Hear(now_, control);
   }
 
   Time now_;
@@ -55,12 +55,6 @@ TEST_F(FleetClockTest, CoordinatorsThatWereReplacedLoseTheirVotes) {
   now_ += 1s;
   for (const char* name : {"d", "e"}) Tell(Start(name, 0), right);
   EXPECT_EQ(right.Read(now_, 2).latest_ms(), TrueMs());
-}
-
-TEST_F(FleetClockTest, ColleaguesOfAnEarlierReleaseDoNotStopTheTime) {
-  FleetClock upgraded = Start("a", 0);
-  for (const char* name : {"b", "c"}) upgraded.Hear(now_, name, wire::Control());
-  EXPECT_EQ(upgraded.Read(now_, 2).reached_ms(), TrueMs());
 }
 
 }  // namespace

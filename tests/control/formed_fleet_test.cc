@@ -7,7 +7,6 @@
 #include "tariff/admin/change.h"
 #include "tariff/admin/nodes.h"
 #include "tariff/admin/shortfall.h"
-#include "tariff/control/ended_drains.h"
 #include "tariff/control/headcount.h"
 #include "tariff/control/openings.h"
 #include "tariff/policy/floors.h"
@@ -155,30 +154,23 @@ TEST_F(FormedFleet, AnUnknownNameIsNotDrained) {
   EXPECT_EQ(drain("west/old/b"), "OK");
 }
 
-TEST_F(FormedFleet, ADrainEndsWithItsHost) {
-  for (const char* name : {"west/old/a", "west/old/b", "west/old/7", "east/old/a", "east"})
+TEST_F(FormedFleet, AHostIsGoneOnlyIfItsRegionIsHeardAndDoesNotListIt) {
+  for (const char* name :
+       {"west/old/a", "west/old/b", "west/old/c", "west/old/7", "east/old/a", "east", "rack"})
     policy_.add_drained(name);
   Apply();
-  EndedDrains drains;
-  for (const Time end = now_ + EndedDrains::kAbsence; now_ < end; now_ += 1s) {
-    Report("west-1", "aB");
-    ASSERT_THAT(drains.Find(now_, *snapshot_, reports_), ElementsAre());
-  }
-  EXPECT_THAT(drains.Find(now_, *snapshot_, reports_), ElementsAre("west/old/b"));
+  Report("west-1", "aB");
+  EXPECT_THAT(DrainsOfGoneHosts(snapshot_->state(), Status()), ElementsAre("west/old/c", "west/old/7"));
 }
 
-TEST_F(FormedFleet, TheDrainOfANumberOrALabelThatCellsNoLongerListEnds) {
-  *policy_.mutable_cells() = SamplePolicy().cells();
-  for (wire::Policy::Region& region : *policy_.mutable_regions()) region.clear_hosts();
-  for (const char* name : {"west/old/5", "west/old/7", "west-0", "west-9"}) policy_.add_drained(name);
-  Apply();
-  EndedDrains drains;
-  for (const Time end = now_ + EndedDrains::kAbsence; now_ < end; now_ += 1s) {
-    Report("west-1", "a");
-    Report("east-1", "a");
-    ASSERT_THAT(drains.Find(now_, *snapshot_, reports_), ElementsAre());
-  }
-  EXPECT_THAT(drains.Find(now_, *snapshot_, reports_), ElementsAre("west/old/7", "west-9"));
+TEST_F(FormedFleet, AHostThatIsDrainedUnderItsFormerNameIsNeitherGoneNorUndrainedUnderItsOwn) {
+  wire::State state = snapshot_->state();
+  state.mutable_policy()->add_drained("west/old/b-4242");
+  Report("west-1", "aB");
+  EXPECT_THAT(DrainsOfGoneHosts(state, Status()), ElementsAre());
+  EXPECT_THAT(CheckUndrain(state, Request("undrain { names: 'west/old/b' }")).ToString(),
+              HasSubstr("undrain west/old/b-4242"));
+  EXPECT_TRUE(CheckUndrain(state, Request("undrain { names: ['west/old/b', 'west/old/b-4242'] }")).ok());
 }
 
 TEST_F(FormedFleet, OnlyASilentRegionsFloorIsFreed) {

@@ -1,6 +1,5 @@
 #include "tariff/policy/lineage.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -157,7 +156,7 @@ TEST_F(Lineage, ARestoreAccountsForEarlierChangesButNotOneThatAnOldDiskTakesAfte
   }
 }
 
-TEST_F(Lineage, OnlyARestoreOfTheFourthReleaseGivesUpUnnamedChangesAndOnlyEarlierOnes) {
+TEST_F(Lineage, NoRestoreGivesUpUnnamedChangesWhicheverReleaseMadeIt) {
   for (const bool entered : {true, false}) {
     const SnapshotPtr unheard = Change(first_, &run_);
     const SnapshotPtr restored = entered ? Restore(first_) : RestoreUnentered(first_);
@@ -165,7 +164,7 @@ TEST_F(Lineage, OnlyARestoreOfTheFourthReleaseGivesUpUnnamedChangesAndOnlyEarlie
     const SnapshotPtr changed = Change(restored, &run_);
     for (const SnapshotPtr& stored : {restored, Refill(restored), changed, Restore(first_, changed)}) {
       EXPECT_TRUE(AccountsFor(*stored, *restored));
-      EXPECT_EQ(Supersedes(*stored, *unheard), !entered);
+      EXPECT_FALSE(Supersedes(*stored, *unheard));
       EXPECT_FALSE(Supersedes(*unheard, *stored));
       EXPECT_FALSE(Supersedes(*stored, *on_old_disk));
     }
@@ -188,13 +187,10 @@ TEST_F(Lineage, ABlindRestoreGivesUpNoLaterChangeThoughAllClocksAreSetBack) {
   EXPECT_FALSE(Supersedes(*restored, *Change(first_, &run_)));
 }
 
-// Such a restore names nothing, so only numbers and clocks say what it gave up.
-using KnownBugOfLineage = Lineage;
-TEST_F(KnownBugOfLineage, ARestoreOfTheFourthReleaseGivesUpALaterChangeIfAllClocksAreSetBack) {
+TEST_F(Lineage, NorDoesARestoreOfTheFourthRelease) {
   const SnapshotPtr restored = RestoreUnentered(first_);
   unix_ms_ = 1;
-  const bool given_up = Supersedes(*restored, *Change(first_, &run_));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(given_up), "given_up");
+  EXPECT_FALSE(Supersedes(*restored, *Change(first_, &run_)));
 }
 
 TEST_F(Lineage, ARestoreNamesAsManyRunsAsALineageHoldsAndKeepsItsOwn) {
@@ -211,13 +207,8 @@ TEST_F(Lineage, ARestoreNamesAsManyRunsAsALineageHoldsAndKeepsItsOwn) {
   for (const SnapshotPtr& held : {kept, other}) EXPECT_TRUE(AccountsFor(*Restore(kept, other), *held));
 }
 
-TEST_F(Lineage, ANodeOfTheFourthReleaseKeepsAChangeThatFollowedARestore) {
-  const auto tip = [](const SnapshotPtr& held) {
-    wire::LineageTip stated = TipOf(held->state());
-    stated.clear_restore();
-    stated.clear_unix_ms();
-    return stated;
-  };
+TEST_F(Lineage, ANodeKeepsAChangeThatFollowedARestore) {
+  const auto tip = [](const SnapshotPtr& held) { return TipOf(held->state()); };
   const SnapshotPtr unheard = Change(first_, &run_);
   const SnapshotPtr restored = Restore(first_);
   const uint64_t id = TipOf(restored->state()).restore();

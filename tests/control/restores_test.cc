@@ -178,15 +178,19 @@ TEST_F(Restores, ARecoveryKeepsAChangeThatCoordinatorsHold) {
   EXPECT_NE(SetBudget(0.6), 0);
 }
 
-// That release enters no restore in the lineage.
-TEST_F(Restores, OneThatACoordinatorOfTheFourthReleaseTakesUpStands) {
+// That release entered no restore in the lineage, and so named nothing that it gave up.
+TEST_F(Restores, OneThatTheFourthReleaseStoredGivesUpNoChangeThatNodesHold) {
   SetBudget(0.5);
   wire::State bare = RestoredState(store().newest()->state(), Version{kFastClock});
   EnterInHistory(bare, "store", "restored");
   bare.mutable_change()->set_unix_ms(kFastClock / 1000);
-  SetBudget(0.8);
+  const Version held{SetBudget(0.8)};
   store().Restore(Snapshot::Make(TakeUpRestore(bare, store().newest()->state())).value());
-  for (const double budget : {0.5, 0.6}) {
+  RunFor(4s);
+  for (const NodeId matcher : All(Kind::kMatcher))
+    EXPECT_EQ(Node(matcher).snapshot()->policy().fleet_budget(), 0.8);
+  ASSERT_TRUE(RestoreCopy(held).has_changed());
+  for (const double budget : {0.8, 0.6}) {
     RunFor(4s);
     EXPECT_EQ(StoredBudget(), budget);
     EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), 0);

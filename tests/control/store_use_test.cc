@@ -75,6 +75,7 @@ class LoneCoordinator : public testing::Test, public Network, public Store {
     coordinator_->OnOpen(now_, kLink, {credential, "peer"});
     wire::Message message;
     message.mutable_hello()->set_protocol(kProtocol);
+    message.mutable_hello()->set_release(kRelease);
     message.mutable_hello()->set_kind(kind);
     message.mutable_hello()->set_version(version);
     message.mutable_hello()->set_fleet(fleet);

@@ -1,16 +1,16 @@
 """Drains, caps and staged changes in a fleet that is half upgraded."""
 
 import json
+import platform
 import re
-import time
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
 from harness import Fleet, wait_for
-from known_bug import known_bug, promise
-from operating import FEATURES, ask, await_answers, edited_policy, like, rank, samples
-from upgrading import RELEASES, stop, upgrade, upgrade_control
+from operating import FEATURES, ask, await_answers, edited_policy, rank, samples
+from upgrading import RELEASED, stop, upgrade, upgrade_control
 
 pytestmark = pytest.mark.upgrade
 
@@ -23,8 +23,8 @@ regions.east = { hosts = { gen2 = 3 }, rate = 60 }
 
 
 @pytest.fixture
-def fleet(request, tmp_path):
-    with closing(Fleet(tmp_path, ONE_REGION, program=RELEASES[getattr(request, "param", "0.4.0")])) as fleet:
+def fleet(tmp_path):
+    with closing(Fleet(tmp_path, ONE_REGION, program=RELEASED)) as fleet:
         yield fleet
 
 
@@ -42,7 +42,7 @@ def list_hosts(fleet, count):
 
 def roll_back(fleet, node):
     stop([node])
-    node.command[0] = RELEASES["0.4.0"]
+    node.command[0] = RELEASED.with_name(Path(node.command[0]).name)
     fleet.start(node)
 
 
@@ -62,56 +62,32 @@ def all_come_to_answer(fleet):
     return all(map(answers, hosts))
 
 
-def idle_host(fleet):
-    """The one that has never answered, once the others have."""
+@pytest.mark.parametrize("drained_by", ["old coordinators", "new coordinators"])
+def test_a_host_that_was_drained_under_its_process_id_stays_drained(fleet, drained_by):
+    host = fleet.find("host")[0]
+    stop([host])
+    change_flag(host, "--number", "any")
+    fleet.start(host)
+    former = f"east/gen2/{platform.node().partition('.')[0]}-{host.pid}"
+    if drained_by == "new coordinators":
+        upgrade_control(fleet)
+    wait_for(lambda: former in fleet.tariff("status", "--hosts").stdout, "the host's name")
+    fleet.tariff("drain", former, "--wait")
+    if drained_by == "old coordinators":
+        upgrade_control(fleet)
+    for node in fleet.find("matcher") + [host]:
+        upgrade(fleet, [node], drained=host)
+    name = f"east/gen2/{platform.node()}"
+    wait_for(lambda: name in [each["name"] for each in ask(fleet, "status", "--hosts")["hosts"]], name)
+    fleet.tariff("undrain", "--gone")
+    assert former in fleet.tariff("undrain", name, check=False).stderr
     with fleet.load():
-        wait_for(lambda: sum(answers(host) > 10 for host in fleet.find("host")) >= 2, "answers")
-    [idle] = [host for host in fleet.find("host") if answers(host) == 0]
-    return idle
+        await_answers(fleet.find("host")[1:])
+        assert answers(host) == 0
+        fleet.tariff("undrain", former)
+        await_answers([host])
 
 
-@pytest.mark.parametrize("fleet", ["0.3.0"], indirect=True)
-@pytest.mark.parametrize("alike", [False, True])
-def test_a_host_that_had_claimed_its_number_stays_drained(fleet, alike):
-    hosts = fleet.find("host")
-    stop(hosts)
-    ranker, address = like(fleet, hosts[0], "ranker"), f"{fleet.ip}:13000"
-    ranker.kind, ranker.command = "ranker", [fleet.program, "lab", "ranker", "--listen", address]
-    fleet.start(ranker, wait=False)
-    for host in hosts:
-        change_flag(host, "--number", "any")
-        change_flag(host, "--ranker", address)
-        if alike:
-            del host.command[host.command.index("--http"):host.command.index("--http") + 2]
-        fleet.start(host)
-    fleet.tariff("drain", "east/gen2/1", "--wait")
-    # For the planner to store which host has that number, which no command shows.
-    time.sleep(4)
-    idle = alike or idle_host(fleet)
-    upgrade_control(fleet)
-    upgrade(fleet, fleet.find("gateway") + fleet.find("matcher") + hosts, wait=False)
-    wait_for(lambda: states(fleet) == ["drained", "serving", "serving"], "one host to be drained")
-    assert alike or idle_host(fleet) is idle
-    fleet.tariff("undrain", "east/gen2/1")
-    wait_for(lambda: states(fleet) == ["serving"] * 3, "all hosts to serve")
-
-
-@known_bug("0.3.0 did not store which stand-in had the number")
-@pytest.mark.parametrize("fleet", ["0.3.0"], indirect=True)
-def test_so_does_one_that_runs_the_stand_in(fleet):
-    hosts = fleet.find("host")
-    stop(hosts)
-    for host in hosts:
-        change_flag(host, "--number", "any")
-        fleet.start(host)
-    fleet.tariff("drain", "east/gen2/1", "--wait")
-    time.sleep(4)
-    upgrade_control(fleet)
-    upgrade(fleet, fleet.find("gateway") + fleet.find("matcher") + hosts)
-    promise(not all_come_to_answer(fleet), "the drained host has answered")
-
-
-@known_bug("a matcher of 0.4.0 knows only the drains that cells list")
 @pytest.mark.parametrize("rolled_back", [False, True])
 def test_a_matcher_that_returns_with_the_last_release_keeps_an_unlisted_drain(fleet, rolled_back):
     assert list_hosts(fleet, 3).returncode == 0
@@ -120,10 +96,10 @@ def test_a_matcher_that_returns_with_the_last_release_keeps_an_unlisted_drain(fl
     old, new = fleet.find("matcher")
     upgrade(fleet, [new])
     upgrade(fleet, [old]) if rolled_back else stop([old])
-    wait_for(lambda: list_hosts(fleet, 2).returncode == 0, "only upgraded matchers to report")
+    assert list_hosts(fleet, 2).returncode == 0
     roll_back(fleet, old)
     stop([new])
-    promise(not all_come_to_answer(fleet), "the drained host has answered")
+    assert not all_come_to_answer(fleet), "the drained host has answered"
 
 
 def test_old_routers_neither_lose_a_drain_nor_miss_a_cap_when_its_host_is_unlisted(fleet):
@@ -132,14 +108,11 @@ def test_old_routers_neither_lose_a_drain_nor_miss_a_cap_when_its_host_is_unlist
     host = fleet.nodes["east/gen2/2"]
     fleet.tariff("drain", host.name, "--wait")
     wait_for(lambda: "drained" in states(fleet), "the drain")
-    rejected = list_hosts(fleet, 2)
-    assert rejected.returncode == 3 and "upgrade the matchers" in rejected.stderr
+    assert list_hosts(fleet, 2).returncode == 0
     stop([host])
     wait_for(lambda: "drained" not in states(fleet), "the host to be gone")
-    assert list_hosts(fleet, 2).returncode == 3, "the host may be started again"
     for matcher in fleet.find("matcher"):
         upgrade(fleet, [matcher])
-    wait_for(lambda: list_hosts(fleet, 2).returncode == 0, "the upgraded matchers to report")
     roll_back(fleet, matcher)
     fleet.tariff("cap", "set", "heat", 1.5, "--lanes", "--wait")
     upgrade(fleet, [matcher])
@@ -150,6 +123,17 @@ def test_old_routers_neither_lose_a_drain_nor_miss_a_cap_when_its_host_is_unlist
     fleet.start(host, wait=False)
     wait_for(lambda: states(fleet) == ["drained", "serving", "serving"], "the host to return drained")
     assert answers(host) == 0
+
+
+@pytest.mark.parametrize("kind", ["coordinator", "matcher", "gateway", "host"])
+def test_a_node_of_the_last_release_can_start_in_an_upgraded_fleet(fleet, kind):
+    upgrade_control(fleet)
+    for node in fleet.find("matcher") + fleet.find("host") + fleet.find("gateway"):
+        upgrade(fleet, [node])
+    for node in fleet.find(kind):
+        roll_back(fleet, node)
+    assert all_come_to_answer(fleet)
+    assert not [node.name for node in fleet.nodes.values() if "older than" in Path(node.log).read_text()]
 
 
 def test_new_hosts_serve_old_matchers_under_a_power_cap_above_the_host_budget(fleet):

@@ -1,6 +1,7 @@
 """A fleet that grows and shrinks under one policy, with one configuration for each role."""
 
 import json
+import platform
 
 import pytest
 
@@ -23,6 +24,7 @@ light = { item_cost_us = 15 }
 [regions.local]
 hosts = { gen2 = 2 }
 """
+UNNAMED = ["--region", "local", "--class", "gen2", "--ranker", "fennel"]
 
 
 @pytest.fixture(params=["", "budget = 0.5"], ids=["uncapped", "capped"])
@@ -43,9 +45,10 @@ def start(fleet, name, role, *flags):
 
 
 def start_host(fleet, name):
-    """Returns how the name that it has given itself ends."""
-    start(fleet, name, "host", "--class", "gen2", "--ranker", "fennel")
-    return f"-{fleet.pid(name)}"
+    """Returns its name. The first of a machine needs to be given none."""
+    named = [] if name == "host-a" else ["--name", name]
+    start(fleet, name, "host", "--class", "gen2", "--ranker", "fennel", *named)
+    return f"local/gen2/{name if named else platform.node()}"
 
 
 def await_answer(fleet, port, host):
@@ -78,3 +81,42 @@ def test_every_node_is_replaced_without_a_change_of_policy(fleet):
     fleet.stop("host-b")
     await_answer(fleet, 7401, third)
     assert len(fleet.history()) == 1
+
+
+def states(fleet):
+    hosts = json.loads(fleet.run("status", "--hosts", "--json").stdout)["hosts"]
+    return {host["name"]: host["state"] for host in hosts}
+
+
+def test_a_host_without_a_name_stays_drained_after_a_crash_until_it_is_undrained(fleet):
+    start(fleet, "matcher", "matcher", "--listen", f"{fleet.ip}:7410")
+    first = start_host(fleet, "host-a")
+    start(fleet, "gateway", "gateway", "--listen", f"{fleet.ip}:7400")
+    # Its name looks like one of the first host's processes.
+    second = start_host(fleet, f"{platform.node()[-50:]}-2")
+    wait_for(lambda: len(states(fleet)) == 2, "both hosts")
+    fleet.tariff("drain", second, "--wait")
+    await_answer(fleet, 7400, first)
+    fleet.tariff("undrain", second)
+
+    fleet.tariff("drain", first, "--wait")
+    fleet.stop("host-a")
+    wait_for(lambda: states(fleet)[first] == "silent", "the crash to show")
+    fleet.start("host-a", "host", *UNNAMED, "--coordinators", fleet.coordinator)
+    wait_for(lambda: states(fleet) == {first: "drained", second: "serving"}, "the host to return drained")
+    fleet.tariff("undrain", "--gone")
+    assert first in fleet.tariff("policy", "show")
+
+    fleet.drain("host-a")
+    wait_for(lambda: first not in states(fleet), "the host to be gone")
+    assert first in fleet.tariff("policy", "show")
+    fleet.tariff("undrain", "--gone")
+    assert first not in fleet.tariff("policy", "show")
+
+
+def test_a_machines_second_host_needs_a_name(fleet):
+    start(fleet, "matcher", "matcher", "--listen", f"{fleet.ip}:7410")
+    first = start_host(fleet, "host-a")
+    second = fleet.run("host", *UNNAMED, "--coordinators", fleet.coordinator, "--certs", fleet.certs)
+    assert second.returncode == 2
+    assert f"already running as {first}; give this one a --name" in second.stderr

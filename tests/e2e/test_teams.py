@@ -5,7 +5,6 @@ import re
 import pytest
 
 from harness import ROOT, wait_for
-from known_bug import known_bug, promise
 from operating import FEATURES, ask, await_answers, await_status, rank, samples
 
 SCENARIO = """
@@ -107,8 +106,7 @@ def test_usage_charges_each_product_and_caller_what_hosts_spent(fleet):
     wait_for(lambda: named.search(fleet.tariff("usage", "--lane-cost", 2).stdout), "the caller's name")
 
 
-@known_bug("these commands do not look the product up")
 def test_a_misspelt_product_is_an_error(fleet):
     commands = [("model", "list"), ("model", "show"), ("policy", "history")]
     codes = [fleet.tariff(*words, "--product", "adz", check=False).returncode for words in commands]
-    promise(all(codes), codes)
+    assert all(codes), codes

@@ -8,9 +8,9 @@ from contextlib import closing
 
 import pytest
 
-from harness import SMALL_FLEET, TARIFF, Fleet, wait_for
-from operating import ask, await_answers, await_status, failures, like
-from upgrading import RELEASES, stop, upgrade, upgrade_control
+from harness import SMALL_FLEET, TARIFF, Fleet
+from operating import await_answers, await_status, failures
+from upgrading import RELEASED, stop, upgrade, upgrade_control
 
 pytestmark = pytest.mark.upgrade
 
@@ -61,11 +61,10 @@ at_both_deadlines = pytest.mark.parametrize(
 
 
 @pytest.fixture
-def fleet(request, tmp_path, settings):
+def fleet(tmp_path, settings):
     """Checks afterwards that no second passed the cap."""
-    released = RELEASES[getattr(request, "param", "0.3.0")]
     scenario = "fleet_budget = 0.5\n" + settings + SMALL_FLEET
-    with closing(Fleet(tmp_path, scenario, program=released)) as fleet:
+    with closing(Fleet(tmp_path, scenario, program=RELEASED)) as fleet:
         for number, host in enumerate(fleet.find("host")):
             host.stop(signal.SIGTERM)
             host.command += ["--ledger", tmp_path / f"ledger-{number}"]
@@ -91,12 +90,7 @@ def assert_under_one_percent_refused(rows, settings):
 
 
 def serving_nodes(fleet, region):
-    return [node for kind in ("gateway", "matcher", "host") for node in fleet.find(kind, region)]
-
-
-def reserved(fleet):
-    names = (matcher["name"] for matcher in ask(fleet, "status", "--hosts")["matchers"])
-    return {name.removesuffix("-0/allowance") for name in names if name.endswith("/allowance")}
+    return [node for kind in ("matcher", "host", "gateway") for node in fleet.find(kind, region)]
 
 
 @pytest.mark.quiet
@@ -104,29 +98,26 @@ def test_the_changelogs_steps_lose_no_request(fleet):
     with fleet.load() as rows:
         await_full_spend(fleet)
         upgrade_control(fleet)
-        for done, region in enumerate(REGIONS, 1):
-            upgrade(fleet, serving_nodes(fleet, region))
+        for region in REGIONS:
+            for node in serving_nodes(fleet, region):
+                upgrade(fleet, [node])
             await_answers(fleet.find("host", region), 600)
-            assert reserved(fleet) == set(REGIONS[done:])
         await_full_spend(fleet)
         await_status(fleet, lambda status: status["health"] == "SERVING", "a clean status")
     assert not failures(rows)
     assert not [row for row in rows if int(row["received_us"]) - int(row["sent_us"]) > DEADLINE_US]
 
 
-@pytest.mark.parametrize("fleet", RELEASES, indirect=True)
 @at_both_deadlines
 def test_an_upgrade_keeps_a_drain_and_refuses_under_one_percent(fleet, settings):
-    has_leases = fleet.program == RELEASES["0.4.0"]
     drained = fleet.find("host", "west")[0]
     with fleet.load() as rows:
         await_full_spend(fleet)
         fleet.tariff("drain", drained.name, "--wait")
         upgrade_control(fleet)
         for region in REGIONS:
-            nodes = serving_nodes(fleet, region)
-            for together in [[node] for node in nodes] if has_leases else [nodes]:
-                upgrade(fleet, together, drained=drained)
+            for node in serving_nodes(fleet, region):
+                upgrade(fleet, [node], drained=drained)
             await_answers([host for host in fleet.find("host", region) if host is not drained], 300)
         await_full_spend(fleet)
         ledger = drained.command[drained.command.index("--ledger") + 1]
@@ -136,7 +127,6 @@ def test_an_upgrade_keeps_a_drain_and_refuses_under_one_percent(fleet, settings)
     assert_under_one_percent_refused(rows, settings)
 
 
-@pytest.mark.parametrize("fleet", ["0.4.0"], indirect=True)
 @at_both_deadlines
 def test_the_last_release_can_also_be_upgraded_from_its_hosts_inwards(fleet, settings):
     with fleet.load() as rows:
@@ -161,53 +151,3 @@ def test_a_node_at_a_time_keeps_the_cap_and_ends_in_service(fleet, order):
                 time.sleep(0.5)
         fleet.program = TARIFF
         await_full_spend(fleet)
-        assert not reserved(fleet)
-
-
-def test_new_nodes_beside_an_old_cell_get_its_allowance_only_once_that_is_retired(fleet):
-    with fleet.load():
-        await_full_spend(fleet)
-        upgrade_control(fleet)
-        old = serving_nodes(fleet, "east")
-        place = ["--region", "east", "--coordinators", fleet.addresses("coordinator", "east")[0]]
-        roles = {
-            "matcher": ["--listen", f"{fleet.ip}:13000"],
-            "host": ["--class", "gen2", "--ranker", "fennel", "--ledger", fleet.folder / "ledger-new"],
-        }
-        for role, flags in roles.items():
-            node = like(fleet, fleet.find(role, "east")[0], f"new-{role}")
-            node.command = [TARIFF, role, *place, *flags, "--certs", fleet.certs]
-            fleet.start(node, wait=False)
-
-        def allowance():
-            return sum(each.get("allowance", 0) for each in ask(fleet, "status", "--hosts")["matchers"])
-
-        wait_for(lambda: ask(fleet, "status", "--hosts")["hosts"], "the new host")
-        # Longer than any lease.
-        time.sleep(8)
-        assert allowance() < 0.05 * CAP_LANES
-        stop(old)
-        fleet.tariff("retire", "east-0/allowance")
-        wait_for(lambda: allowance() > 0.85, "the new host's whole allowance")
-        assert reserved(fleet) == {"central", "west"}
-
-
-def test_no_product_is_added_while_a_cell_would_rank_it_as_default(tmp_path):
-    ads = tmp_path / "ads.toml"
-    ads.write_text(
-        'format = 1\nproduct = "ads"\n'
-        "scorers.light.item_cost_us = 15\ndepths.quick.stages = [{ light = 100 }]\n"
-    )
-    with closing(Fleet(tmp_path, SMALL_FLEET, program=RELEASES["0.3.0"])) as fleet:
-
-        def add():
-            return fleet.tariff("policy", "apply", ads, "--force", check=False)
-
-        upgrade_control(fleet)
-        assert add().returncode == 3
-        for region in ("east", "central"):
-            upgrade(fleet, serving_nodes(fleet, region))
-        wait_for(lambda: "west-0/matcher/0 may still run 0.3.0" in add().stderr, "the last old cell's name")
-        stop(serving_nodes(fleet, "west"))
-        fleet.tariff("retire", "west-0/matcher/0", "west-0/matcher/1")
-        wait_for(lambda: add().returncode == 0, "the product to be added")

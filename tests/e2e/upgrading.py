@@ -6,10 +6,7 @@ from pathlib import Path
 
 from harness import BIN, TARIFF, wait_for
 
-RELEASES = {
-    "0.3.0": Path(os.environ.get("TARIFF_RELEASED_BIN_DIR", f"{BIN.parent}-0.3.0/bin")) / "tariff",
-    "0.4.0": Path(os.environ.get("TARIFF_PREVIOUS_BIN_DIR", f"{BIN.parent}-0.4.0/bin")) / "tariff",
-}
+RELEASED = Path(os.environ.get("TARIFF_RELEASED_BIN_DIR", f"{BIN.parent}-0.5.0/bin")) / "tariff"
 
 
 def stop(nodes):
@@ -31,7 +28,6 @@ def upgrade(fleet, nodes, wait=True, drained=None):
 
 
 def upgrade_control(fleet):
-    for member in fleet.find("store"):
-        upgrade(fleet, [member])
-    upgrade(fleet, fleet.find("coordinator"))
+    for node in fleet.find("store") + fleet.find("coordinator"):
+        upgrade(fleet, [node])
     fleet.program = TARIFF

@@ -98,6 +98,17 @@ TEST(AnyNumber, ADrainedHostStaysDrainedThroughAPauseOrARestart) {
   }
 }
 
+TEST(AnyNumber, ADrainOutlastsALongAbsence) {
+  Pods trial(345s);
+  trial.DrainTheFirstOfTwo();
+  trial.Kill({trial.pod(0)});
+  trial.Until(330s);
+  trial.Start({trial.pod(0)});
+  trial.Until(344s);
+  EXPECT_EQ(trial.AnswersOf(0), 0);
+  EXPECT_TRUE(trial.Serving(trial.pod(0)));
+}
+
 TEST(AnyNumber, ADrainedHostStaysDrainedIfItRestartsWithBothMatchers) {
   Pods trial(35s);
   trial.DrainTheFirstOfTwo();

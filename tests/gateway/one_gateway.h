@@ -164,6 +164,7 @@ class OneGateway : public testing::Test, private Network {
     wire::Message message;
     wire::Hello& hello = *message.mutable_hello();
     hello.set_protocol(kProtocol);
+    hello.set_release(kRelease);
     hello.set_kind(kind);
     hello.set_name(address);
     hello.set_region("east");

@@ -181,6 +181,7 @@ class WideFleet final : private Network {
     wire::Message message;
     wire::Hello& hello = *message.mutable_hello();
     hello.set_protocol(kProtocol);
+    hello.set_release(kRelease);
     hello.set_kind(matches ? wire::Hello::MATCHER : wire::Hello::COORDINATOR);
     hello.set_name(MatcherName(index));
     hello.set_region(RegionName(matches ? index / kInRegion : home_));

@@ -66,32 +66,10 @@ TEST(StepBook, CopiesAndMalformedReportsAddNothing) {
   reports[2].mutable_sums()->RemoveLast();
   reports[3].set_sums(0, NAN);
   reports.push_back(reports[0]);
+  reports.emplace_back(Second(random)).clear_more_sums();
   StepBook book;
   for (const wire::ArmReport& report : reports) book.Add(Time(), terms, report);
   EXPECT_EQ(book.Findings(terms).candidate_requests() + book.Findings(terms).rest_requests(), 200U);
-}
-
-TEST(StepBook, AnEarlierReleasesReportsCanRollAChangeBackButNotPassIt) {
-  const wire::Rollout terms = DefaultTerms(180, false);
-  Random random(1);
-  Time now;
-  const auto run = [&](StepBook& book, int seconds, double refused, bool earlier) {
-    for (int second = 0; second < seconds; ++second) {
-      wire::ArmReport report = Second(random, refused);
-      ASSERT_EQ(report.sums_size(), report.rows_size() * 16) << "as 0.4.0 reads and writes them";
-      if (earlier) report.clear_more_sums();
-      book.Add(now += std::chrono::seconds(1), terms, report);
-    }
-  };
-  StepBook harmful;
-  run(harmful, 20, 1, true);
-  EXPECT_THAT(harmful.Harm(terms), testing::HasSubstr("refusals of"));
-  StepBook harmless;
-  run(harmless, 1000, 0, true);
-  EXPECT_THAT(harmless.Findings(terms).waiting(), testing::HasSubstr("gateway to be upgraded"));
-  run(harmless, 1000, 0, false);
-  EXPECT_EQ(harmless.Findings(terms).waiting(), "");
-  EXPECT_LT(harmless.Findings(terms).seconds(), 1000);
 }
 
 // One request in 200 is worth 200 times the others. The candidate keeps `kept` of those requests' worth.

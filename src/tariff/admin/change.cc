@@ -65,16 +65,9 @@ absl::Status SetFloor(const Policy::PriceFloor& floor, Policy& policy) {
   return absl::OkStatus();
 }
 
-// It goes by the caps as they are now, since an operator may have moved one after the planner looked.
-void Elapse(const Request& request, Policy& policy) {
-  AdvancePowerCaps(request.time(), policy);
-  EraseIf(*policy.mutable_drained(),
-          [&](const auto& name) { return std::ranges::count(request.elapse().ended_drains(), name) > 0; });
-}
-
 absl::Status Apply(const Request& request, const Policy& old, Policy& policy, Names& kept) {
   policy = request.apply().policy();
-  // Those are only for a coordinator of 0.4.0. This one keeps them as it does other drains.
+  // A command of 0.5.0 sends these along. They are kept below, as other drains are.
   if (!request.apply().exact()) policy.clear_unlisted_drains();
   policy = AsStated(std::move(policy));
   if (absl::Status valid = ValidatePolicy(policy, Extent::kPart); !valid.ok()) return valid;
@@ -113,7 +106,8 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
     case Request::kRemoveCap:
       return EditPowerCaps(request, policy);
     case Request::kElapse:
-      Elapse(request, policy);
+      // By the caps as they are now, since an operator may have moved one after the planner looked.
+      AdvancePowerCaps(request.time(), policy);
       return absl::OkStatus();
     case Request::kRetire:
       return absl::OkStatus();

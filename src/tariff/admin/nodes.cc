@@ -14,6 +14,7 @@
 #include "tariff/policy/census_rows.h"
 #include "tariff/policy/floors.h"
 #include "tariff/policy/named.h"
+#include "tariff/policy/process_drains.h"
 #include "tariff/policy/settings.h"
 
 namespace tariff {
@@ -127,11 +128,42 @@ absl::Status CheckMatchers(const wire::Policy& policy, const Status& status,
                            const wire::ChangeRequest& request) {
   absl::flat_hash_set<std::string> labels;
   for (const Status::Matcher& matcher : status.matchers()) {
-    // A coordinator of 0.4.0 states no labels.
-    if (!matcher.silent() && !matcher.has_cell()) return absl::OkStatus();
     if (matcher.has_cell()) labels.insert(matcher.cell());
   }
   return CheckLabels(policy, labels, request);
+}
+
+std::vector<std::string> DrainsOfGoneHosts(const wire::State& state, const Status& status) {
+  absl::flat_hash_set<std::string> heard;
+  for (const Status::Matcher& matcher : status.matchers()) {
+    if (!matcher.silent()) heard.insert(matcher.region());
+  }
+  absl::flat_hash_set<std::string> in_use;
+  for (const Status::Host& host : status.hosts()) {
+    in_use.insert(host.name());
+    if (host.state() == "serving") continue;
+    for (std::string& name : ProcessDrains(state, host.name())) in_use.insert(std::move(name));
+  }
+  std::vector<std::string> gone;
+  for (const std::string& name : state.policy().drained()) {
+    const size_t slash = name.find('/');
+    if (slash != std::string::npos && heard.contains(name.substr(0, slash)) && !in_use.contains(name))
+      gone.push_back(name);
+  }
+  return gone;
+}
+
+absl::Status CheckUndrain(const wire::State& state, const wire::ChangeRequest& request) {
+  const auto& names = request.undrain().names();
+  for (const std::string& name : names) {
+    if (std::ranges::count(state.policy().drained(), name) > 0) continue;
+    for (const std::string& former : ProcessDrains(state, name)) {
+      if (std::ranges::count(names, former) > 0) continue;
+      return absl::InvalidArgumentError(
+          absl::StrCat(name, " is drained under the name that it had in 0.5.0; undrain ", former));
+    }
+  }
+  return absl::OkStatus();
 }
 
 std::vector<std::string> RunningHosts(const Status& status) {

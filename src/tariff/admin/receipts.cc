@@ -57,14 +57,11 @@ bool EndsInListedEdits(const wire::Change& change) {
 bool IsUnaffected(const wire::State& current, const wire::ChangeRequest& request) {
   const wire::Change& last = current.change();
   if (!EndsInListedEdits(last) || last.product_edits_after() > request.sent_after()) return false;
-  if (request.has_seen() && !AccountsFor(current, request.seen())) return false;
+  if (!AccountsFor(current, request.seen())) return false;
   const std::optional<std::string> subject = SubjectOf(request, current.policy());
   return subject && std::ranges::none_of(last.product_edits(), [&](const ProductEdit& edit) {
            if (edit.version() <= request.sent_after()) return false;
            if (edit.product() == *subject) return true;
-           // A command of 0.4.0 cannot read again, so it goes without a new forecast. But two drains could
-           // leave no host.
-           if (!request.has_seen()) return request.has_drain() && edit.product().starts_with(kDrain);
            return subject->starts_with(kDrain) || absl::StrContains(edit.product(), '/');
          });
 }
@@ -78,13 +75,13 @@ void StateTimeout(Duration timeout, wire::ChangeRequest& request) {
 
 Duration PromptFor(const wire::ChangeRequest& request, const wire::FleetTime& time) {
   constexpr double kMostMs = 60'000;
-  // A command of 0.4.0 states only its own clock, and is taken to wait this long.
-  constexpr double kEarlierMs = 2000;
+  // A command that was not told the coordinators' time states only its own, and is taken to wait this long.
+  constexpr double kUntimedMs = 2000;
   const auto until = [&](int64_t ms) {
     return static_cast<double>(ms) - static_cast<double>(time.reached_ms());
   };
   const double left = request.time().reached_ms() != 0 ? until(request.time().reached_ms())
-                                                       : kEarlierMs - std::abs(until(request.unix_ms()));
+                                                       : kUntimedMs - std::abs(until(request.unix_ms()));
   return FromMillis(std::clamp(left, 0.0, kMostMs));
 }
 
@@ -98,22 +95,18 @@ absl::Status CheckBase(const wire::State& current, const wire::ChangeRequest& re
   if (read == 0) return absl::OkStatus();
   const wire::Change& last = current.change();
   const wire::LineageTip tip = TipOf(current);
-  const bool same_history = !request.has_seen() || HistoryName(request.seen()) == HistoryName(tip);
+  const bool same_history = HistoryName(request.seen()) == HistoryName(tip);
   if (read <= current.version() &&
       (LastVersion(last) <= read ? same_history : prompt && IsUnaffected(current, request)))
     return absl::OkStatus();
-  // A command that names no history does not say whether it has sent other copies.
-  const bool has_copies = request.in_doubt() || !request.has_seen();
-  const bool restored = request.has_seen() && request.seen().restore() != tip.restore();
-  if (has_copies && (restored || read < last.forgotten_version())) {
+  const bool restored = request.seen().restore() != tip.restore();
+  if (request.in_doubt() && (restored || read < last.forgotten_version())) {
     return absl::UnknownError(absl::StrCat(
         restored ? "a restore" : "too many changes",
         " came between the attempts, so this change may or may not be stored; see `tariff policy history`"));
   }
-  const std::string conflict =
-      absl::StrCat("another change came after version ", read, ", which this command had read");
-  return request.has_seen() ? absl::AbortedError(conflict)
-                            : absl::FailedPreconditionError(conflict + ". Nothing was changed; run it again");
+  return absl::AbortedError(
+      absl::StrCat("another change came after version ", read, ", which this command had read"));
 }
 
 std::optional<uint64_t> FindReceipt(const wire::State& state, const wire::ChangeRequest& request) {

@@ -26,9 +26,8 @@ void BaseOn(const wire::State& read, wire::ChangeRequest& request);
 // For a request that has no receipt. Aborted means that no copy of it is stored, or ever will be, and that
 // its command may read again. Unknown means that one may have been stored, and its receipt lost.
 absl::Status CheckBase(const wire::State& current, const wire::ChangeRequest& request, bool prompt = true);
-// Teams' edits of their own products hold up neither each other nor a cut, and a command of 0.4.0 fails only
-// beside an edit of the same thing. This enters the request in `next`, the change of the version after
-// `current`, so that `CheckBase` can tell.
+// Teams' edits of their own products hold up neither each other nor a cut. This enters the request in `next`,
+// the change of the version after `current`, so that `CheckBase` can tell.
 void NoteProductEdit(const wire::State& current, const wire::ChangeRequest& request, wire::Change& next);
 
 // The version that first held the request's change.

@@ -9,10 +9,7 @@ namespace tariff {
 
 // For a command: whether `policy` has only settings that this release knows.
 absl::Status CheckSettingsKnown(const wire::Policy& policy);
-// For a command: a coordinator of 0.4.0 would drop the drains that no cell lists, so an apply takes them
-// along.
-void CarryUnlistedDrains(const wire::Policy& current, wire::ChangeRequest::Apply& apply);
-// For a coordinator: whether the command that sends a whole policy or table has made that check.
+// For a coordinator: commands from before 0.5.0 make no such check, nor say which history they have read.
 absl::Status CheckSenderKnows(const wire::ChangeRequest& request);
 
 }  // namespace tariff

@@ -212,8 +212,6 @@ absl::Status MoveStage(const wire::ChangeRequest& request, Policy& policy) {
     End(move.to(), move.cause(), rollout);
     *rollout.mutable_findings() = move.findings();
     rollout.mutable_findings()->clear_waiting();
-    // No command of 0.4.0 would show or replace a policy that held it.
-    rollout.mutable_findings()->clear_net_worth();
     rollout.DiscardUnknownFields();
   } else if (IsTrial(rollout)) {
     // Its figures would not be those of the change, and a new id drops them.

@@ -90,8 +90,6 @@ std::string DescribeSpend(const Status& status) {
 }
 
 std::string DescribeHealth(const Status& status) {
-  // A coordinator of an older release does not judge.
-  if (status.health_detail().empty()) return "?";
   return absl::StrCat(Status::Health_Name(status.health()), ": ", status.health_detail());
 }
 

@@ -43,7 +43,7 @@ void Census::Note(Time now, const Attendance::Matcher& matcher) {
 void Census::Note(Time now, const Attendance::Host& host) {
   const auto [known, added] = hosts_.try_emplace(host.process, Node{host.lanes, now});
   if (host.presence == kHeard) known->second = {host.lanes, now, true, host.first_version};
-  // A host of 0.4.0 does not say when it began, so it stands for none of the stored ones.
+  // A host that has yet to get a version stands for none of the stored ones.
   if (added && host.first_version != Version{} && host.first_version < stored_in_)
     unnamed_.lanes = Excess(unnamed_.lanes, host.lanes);
   first_joined_ = std::min(first_joined_, host.first_version);

@@ -32,9 +32,7 @@ double Giver::Account::FloorCount(Time now) const {
   return std::max(Shrunk(now, floor.At(now)), guests.empty() ? 0 : brought.At(now));
 }
 
-double Giver::Account::Count(Time now) const {
-  return std::max(lease_shrinks ? Shrunk(now, lease.At(now)) : Bound(now, lease.At(now)), FloorCount(now));
-}
+double Giver::Account::Count(Time now) const { return std::max(Shrunk(now, lease.At(now)), FloorCount(now)); }
 
 void Giver::Account::Leave(Time now, double host_lanes, const wire::Holding& finder) {
   const Duration longest = NoShorter(kLeaving);
@@ -172,12 +170,8 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
     account.listed_region = entry.region();
     if (account.region.empty()) account.region = entry.region();
     listed.insert(entry.matcher());
-    if (entry.heirs().empty()) continue;
-    account.successors.assign(entry.heirs().begin(), entry.heirs().end());
-    if (account.legacy) continue;
-    account.complete = false;
-    account.floor.Clear();
-    account.floor.Add(now, entry.floor(), kNever);
+    if (account.legacy && !entry.heirs().empty())
+      account.successors.assign(entry.heirs().begin(), entry.heirs().end());
   }
   for (auto& [matcher, account] : accounts_) {
     if (!listed.contains(matcher)) account.stored.reset();
@@ -251,7 +245,6 @@ void Giver::Acknowledge(Time now, Account& account) const {
   account.inherited = false;
   account.lease.DropThrough(serial);
   account.brought.DropThrough(serial);
-  account.lease_shrinks = holding.lease_shrinks();
   // Once its predecessor's escrows have ended, only heirs can have the floor, and it shows their part as
   // held.
   if (account.echo.stamp >= account.first_sent + NoShorter(kEscrowTerm)) account.floor.DropThrough(serial);
@@ -543,12 +536,9 @@ std::optional<wire::Floors> Giver::Propose(Time now) {
   }
   for (auto& [matcher, account] : accounts_) {
     const bool live = account.Live(now);
-    const auto is_known = [&](const std::string& heir) { return accounts_.contains(heir); };
-    const bool replaced =
-        !account.legacy && !account.successors.empty() && std::ranges::all_of(account.successors, is_known);
-    if (replaced || (now > account.echo.heard_at + kLeaseTerm &&
-                     account.Count(now) + account.assured.At(now) + need(account) <= 0 &&
-                     !(account.stored && heirs.contains(account.id)))) {
+    if (now > account.echo.heard_at + kLeaseTerm &&
+        account.Count(now) + account.assured.At(now) + need(account) <= 0 &&
+        !(account.stored && heirs.contains(account.id))) {
       changed |= account.entry.has_value();
       account.stored.reset();
       continue;

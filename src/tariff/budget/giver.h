@@ -125,8 +125,6 @@ class Giver {
     // Rule 12. Lanes that have left, and for which it may still lend to the others until then.
     double leaving = 0;
     Time left_at = kLongAgo;
-    // A matcher of release 0.4.0 keeps to its spread only once its lease has ended.
-    bool lease_shrinks = false;
     // Rule 14: what it can lend with a lost matcher's floor, while any session that it then had remains.
     Outstanding brought;
     absl::flat_hash_set<uint64_t> guests;
@@ -166,10 +164,9 @@ class Giver {
     Time unstored_since = kNever;
     // It was listed when this planner took office, and has yet to show what it holds.
     bool inherited = false;
-    // If it stands for a cell of release 0.3.0: the matchers whose names show that the old ones have ended.
+    // It stands for a retired matcher's floor, which these others may be lending. Its `heirs` are those of
+    // them that it still waits for.
     std::vector<std::string> successors;
-    // It stands for a retired matcher's floor instead. Its `heirs` are those successors that it still waits
-    // for.
     bool legacy = false;
     // Its name as an heir. The heirs that its wills may name, each with the last grant that did.
     uint32_t id = 0;

@@ -12,8 +12,7 @@ bool Giver::ProposeRolls(Time now) {
   std::map<std::string, double> raises;
   for (const auto& [matcher, account] : accounts_) {
     if (account.region.empty()) continue;
-    Roll& roll = rolls.try_emplace(account.region, Roll{.leases_shrink = true}).first->second;
-    roll.leases_shrink &= account.lease_shrinks || (!account.Live(now) && account.lease.At(now) == 0);
+    Roll& roll = rolls[account.region];
     if (account.Live(now)) raises[account.region] += account.aimed_lease - account.Count(now);
     roll.per_lane = std::max({roll.per_lane, account.per_lane.At(now), PerLane()});
     roll.spread =
@@ -54,7 +53,6 @@ std::optional<Roll> Giver::Rolled(const Account& account) const {
     const auto is_missing = [&](uint64_t id) { return !roll.hosts->contains(HostOf(id)); };
     if (roll.per_lane < PerLane() || (roll.hosts && std::ranges::any_of(account.last.sessions(), is_missing)))
       return std::nullopt;
-    if (roll.hosts && roll.leases_shrink && !account.lease_shrinks) return std::nullopt;
     least.share = std::min(least.share, roll.share);
     if (roll.hosts) least.spread = std::min(least.spread, roll.spread);
   }
@@ -70,7 +68,6 @@ void Giver::Inherit(Time now, const Rolls& rolls) {
     inherited_shares_[account.region] = roll.share;
     if (account.complete || !roll.hosts) continue;
     account.complete = true;
-    if (account.inherited) account.lease_shrinks = roll.leases_shrink;
     account.per_lane.Add(now, roll.per_lane, now + NoShorter(kFloorTerm));
     account.spread.Add(now, roll.spread, now + NoShorter(kFloorTerm));
     account.former_spread = account.spread.At(now);

@@ -12,7 +12,7 @@ void WriteRolls(const wire::CapId& cap, const Rolls& rolls, wire::Rolls& message
     written.set_share(roll.share);
     written.set_per_lane(roll.per_lane);
     written.set_spread(roll.spread);
-    written.set_leases_shrink(roll.leases_shrink);
+    written.set_leases_shrink(true);
     if (!roll.hosts) continue;
     written.set_complete(true);
     for (const auto& [host, lanes] : *roll.hosts) {
@@ -32,7 +32,6 @@ Rolls ReadRolls(const wire::CapId& cap, const wire::Rolls& message) {
     Roll& roll = rolls[read.region()] = {Within(read.share(), 1), Within(read.per_lane(), 1),
                                          Within(read.spread(), 1)};
     for (int i = 0; i < read.hosts_size(); ++i) roll.hosts->emplace(read.hosts(i), read.lanes(i));
-    roll.leases_shrink = read.leases_shrink();
     if (!read.complete()) roll.hosts.reset();
   }
   return rolls;

@@ -23,8 +23,6 @@ struct Roll {
   double spread = 0;
   // Absent if they may have others.
   std::optional<Hosts> hosts = Hosts();
-  // The spread limits their leases too.
-  bool leases_shrink = false;
 
   bool operator==(const Roll&) const = default;
 };

@@ -132,10 +132,8 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   HandOver hand_over_;
   OwnRefusals own_refusals_;
   std::optional<Duration> policy_deadline_;
-  // A gateway of 0.4.0 states a product's deadline only in its responses.
-  std::shared_ptr<ProductDeadlines> responses_deadlines_ = std::make_shared<ProductDeadlines>();
   // From the gateway that stated the policy's. Never null.
-  std::shared_ptr<const ProductDeadlines> product_deadlines_ = responses_deadlines_;
+  std::shared_ptr<const ProductDeadlines> product_deadlines_ = std::make_shared<ProductDeadlines>();
   // Of recent requests. Pings state it, since a gateway sees only what the way there has left.
   Duration shortest_timeout_ = Duration::max();
   Time shortest_at_ = kLongAgo;
@@ -367,7 +365,7 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
     ping_at_ = now;
   if (!pulse.without_policy() && Believed(gateway)) {
     policy_deadline_ = Duration(pulse.deadline_us());
-    product_deadlines_ = gateway.deadlines ? gateway.deadlines : responses_deadlines_;
+    if (gateway.deadlines) product_deadlines_ = gateway.deadlines;
     dispatcher_.SetDeadline(*policy_deadline_);
   }
   if ((response.tag() & kPingBit) != 0) {
@@ -393,8 +391,6 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
   const Attempt* attempt = request != nullptr ? request->On(gateway.link) : nullptr;
   if (request == nullptr && response.has_refusal()) own_refusals_.OnLateRefusal(response.tag());
   if (attempt == nullptr) return;
-  if (!gateway.deadlines && !response.has_error() && !request->message.call().has_report())
-    responses_deadlines_->Learn(request->message.call().product(), response.product_deadline_us());
   if (response.has_refusal() && attempt < request->attempts.data() + request->countable_copies)
     request->counted = true;
   if (!attempt->open()) {

@@ -21,12 +21,6 @@ class ProductDeadlines {
     }
   }
 
-  // As in `RankResponse.product_deadline_us`.
-  void Learn(const std::string& product, uint32_t deadline_us) {
-    if (deadline_us != 0) return products_[product].set_deadline_us(deadline_us);
-    products_.erase(product);
-  }
-
   // `user` is as UserOf gives it. The longest duration if the product has the policy's.
   Duration Of(const std::string& product, uint64_t user) const {
     const auto found = products_.find(product);

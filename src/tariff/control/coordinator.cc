@@ -139,7 +139,7 @@ void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, wire::Messa
   colleagues_.OnMessage(now, peer, message);
   if (peer.hello.name() == config_.name || !message.has_control()) return;
   const wire::Control& control = message.control();
-  clock_.Hear(now, peer.hello.name(), control);
+  clock_.Hear(now, control);
   desk_.turns().OnColleague(now, control.turn());
   for (const wire::GatewayReport& report : control.gateways()) File(now, report);
   for (const std::string& report : control.cells()) FileEncoded(now, report);

@@ -66,12 +66,10 @@ std::optional<wire::ChangeRequest> MeshCoordinator::FindElapsed(Time now) {
   }
   wire::ChangeRequest request;
   wire::ChangeRequest::Elapse& due = *request.mutable_elapse() = DuePowerCaps(time, snapshot()->policy());
-  for (std::string& name : drains_.Find(now, *snapshot(), reports_)) due.add_ended_drains(std::move(name));
-  const int count = due.begun_caps_size() + due.ended_caps_size() + due.ended_drains_size();
+  const int count = due.begun_caps_size() + due.ended_caps_size();
   if (count == 0) return std::nullopt;
-  request.set_reason(!due.begun_caps().empty()   ? due.begun_caps(0) + " begins"
-                     : !due.ended_caps().empty() ? due.ended_caps(0) + " has ended"
-                                                 : due.ended_drains(0) + " has gone");
+  request.set_reason(!due.begun_caps().empty() ? due.begun_caps(0) + " begins"
+                                               : due.ended_caps(0) + " has ended");
   if (count > 1) absl::StrAppend(request.mutable_reason(), ", and ", count - 1, " more");
   *request.mutable_time() = time;
   return request;

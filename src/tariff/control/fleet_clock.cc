@@ -10,12 +10,7 @@ constexpr int64_t kSilentMs = 1000;
 
 }  // namespace
 
-void FleetClock::Hear(Time now, const std::string& sender, const wire::Control& control) {
-  if (control.clocks().empty()) {
-    abstaining_.insert(sender);
-  } else {
-    abstaining_.erase(sender);
-  }
+void FleetClock::Hear(Time now, const wire::Control& control) {
   for (const wire::Control::Clock& clock : control.clocks()) {
     if (clock.coordinator() == name_ || clock.age_ms() < 0 || clock.age_ms() > clock.unix_ms()) continue;
     const Reading heard{clock.coordinator(), now - std::chrono::milliseconds(clock.age_ms()),
@@ -55,7 +50,7 @@ wire::FleetTime FleetClock::Read(Time now, size_t others) const {
   std::vector<int64_t> clocks = {unix_ms_()};
   for (const Reading* reading : Votes(others)) clocks.push_back(reading->unix_ms + reading->AgeMs(now));
   std::ranges::sort(clocks, std::greater());
-  const size_t all = std::max(clocks.size(), others + 1 - std::min(others, abstaining_.size()));
+  const size_t all = others + 1;
   const size_t half = (all + 1) / 2;
   if (clocks.size() < half) return time;
   const size_t unknown = all - clocks.size();

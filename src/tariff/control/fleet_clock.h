@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -23,7 +22,7 @@ class FleetClock {
   FleetClock(std::string name, std::function<int64_t()> unix_ms)
       : name_(std::move(name)), unix_ms_(std::move(unix_ms)) {}
 
-  void Hear(Time now, const std::string& sender, const wire::Control& control);
+  void Hear(Time now, const wire::Control& control);
   // `others` is how many more coordinators the fleet has.
   void Tell(Time now, size_t others, wire::Control& control) const;
   // All zero while it knows under half of the clocks.
@@ -44,8 +43,6 @@ class FleetClock {
   std::string name_;
   std::function<int64_t()> unix_ms_;
   std::map<std::string, Reading> readings_;
-  // Colleagues of an earlier release, which state no clock and have no vote.
-  std::set<std::string> abstaining_;
 };
 
 }  // namespace tariff

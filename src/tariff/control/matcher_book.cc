@@ -69,22 +69,13 @@ bool MatcherBook::AddArrivals(Time now, const wire::CellReport& report) {
 
 void MatcherBook::NoteProcesses(const wire::CellReport& report, Matcher& matcher) {
   matcher.silent.clear();
-  if (report.all_hosts()) matcher.aliases.clear();
   std::map<std::string, std::vector<budget::Attendance::Host>> processes;
   for (const wire::HostReport& host : report.hosts()) {
-    const std::string& name = host.name();
-    // A matcher that has yet to be upgraded gives only names.
-    const uint64_t alias = std::hash<std::string>()(name);
-    const uint64_t process = host.process() != 0 ? host.process() : alias;
-    if (report.all_hosts() && host.process() != 0 && host.state() != wire::HostReport::SILENT)
-      matcher.aliases.push_back(alias);
-    if (host.state() == wire::HostReport::SILENT) matcher.silent.insert(process);
-    // Hosts that it has lost, or could not take, have no process either.
-    if (host.process() == 0 &&
-        (host.state() == wire::HostReport::SILENT || host.state() == wire::HostReport::AHEAD))
-      continue;
-    processes[HardwareOf(name)].push_back(
-        {.process = process, .first_version = Version{host.first_version()}});
+    // Hosts that it has lost, or could not take, have no process.
+    if (host.process() == 0) continue;
+    if (host.state() == wire::HostReport::SILENT) matcher.silent.insert(host.process());
+    processes[HardwareOf(host.name())].push_back(
+        {.process = host.process(), .first_version = Version{host.first_version()}});
   }
   if (report.all_hosts()) matcher.processes = std::move(processes);
 }
@@ -165,7 +156,6 @@ budget::Attendance MatcherBook::Attendance(Time now, const Snapshot& snapshot,
     return index ? snapshot.policy().classes(*index).lanes() : 0;
   };
   budget::Attendance attendance;
-  absl::flat_hash_set<uint64_t> aliases;
   for (const auto& [name, matcher] : matchers_) {
     const wire::CellReport& report = matcher.report;
     if (report.region() != row.region()) {
@@ -195,7 +185,6 @@ budget::Attendance MatcherBook::Attendance(Time now, const Snapshot& snapshot,
       attendance.unlisted_lanes += heard ? lanes : 0;
       continue;
     }
-    if (heard) aliases.insert(matcher.aliases.begin(), matcher.aliases.end());
     for (const auto& [hardware, hosts] : *matcher.processes) {
       for (const uint32_t each = lanes_of(hardware); const budget::Attendance::Host& host : hosts) {
         attendance.hosts.push_back({host.process,
@@ -203,11 +192,6 @@ budget::Attendance MatcherBook::Attendance(Time now, const Snapshot& snapshot,
                                     host.first_version, each});
       }
     }
-  }
-  // One that moves between matchers of two releases must not be heard twice, or the census would miss it for
-  // good.
-  for (budget::Attendance::Host& host : attendance.hosts) {
-    if (host.presence == kHeard && aliases.contains(host.process)) host.presence = kSilent;
   }
   return attendance;
 }

@@ -27,10 +27,6 @@ class MatcherBook {
   std::vector<const wire::CellReport*> Current(Time now) const;
   // Of the row's region. It leaves out silent matchers that the row has dropped.
   budget::Attendance Attendance(Time now, const Snapshot& snapshot, const wire::Census& row) const;
-  bool MayRun(const std::string& host) const {
-    const auto found = hosts_.find(host);
-    return found != hosts_.end() && found->second.report.state() != wire::HostReport::SILENT;
-  }
   size_t size() const { return matchers_.size(); }
   void Fill(Time now, FleetView& view) const;
 
@@ -51,8 +47,6 @@ class MatcherBook {
     uint32_t taken = 0;
     // The processes in its last whole list, by class, if one has come. Their lanes are not filled in.
     std::optional<std::map<std::string, std::vector<budget::Attendance::Host>>> processes;
-    // What a matcher that gives only names would call those processes.
-    std::vector<uint64_t> aliases;
     // Those that its last report calls silent.
     std::set<uint64_t> silent;
     // By process. They count as silent hosts, until a later report has had the time to name them.

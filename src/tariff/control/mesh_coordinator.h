@@ -4,7 +4,6 @@
 #include "tariff/control/colleagues.h"
 #include "tariff/control/coordinator.h"
 #include "tariff/control/election.h"
-#include "tariff/control/ended_drains.h"
 #include "tariff/control/fleet_clock.h"
 #include "tariff/control/gateway_lists.h"
 #include "tariff/control/inventories.h"
@@ -225,7 +224,6 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   OverdueCaps overdue_caps_;
   DemandTracker demand_;
   Planner planner_{config_.learning};
-  EndedDrains drains_;
   StageWatch stages_;
   ReportBatch unshared_;
   wire::Control only_planner_has_;

@@ -9,9 +9,9 @@
 #include "tariff/admin/product_status.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
-#include "tariff/control/earlier_nodes.h"
 #include "tariff/control/openings.h"
 #include "tariff/policy/floors.h"
+#include "tariff/policy/process_drains.h"
 #include "tariff/policy/products.h"
 #include "tariff/policy/succession.h"
 
@@ -21,7 +21,6 @@ namespace {
 constexpr size_t kMaxChanges = 32;
 constexpr int kMaxQueries = 256;
 constexpr Duration kPatience = std::chrono::seconds(5);
-constexpr Duration kStopIsReported = std::chrono::seconds(2);
 
 absl::Status Unavailable(const absl::Status& cause) {
   return absl::UnavailableError(absl::StrCat("the coordinator cannot reach the store: ", cause.message()));
@@ -200,8 +199,6 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
   reports_.Fill(now, view);
   if (absl::Status known = CheckMatchers(current->policy(), view, change.request); !known.ok())
     return Reject(now, *current, known);
-  if (absl::Status known = CheckProductsAreKnown(current->state(), view, *policy); !known.ok())
-    return fresh ? Reject(now, *current, known) : ReadAndAttempt(now);
   if (!quorum_.CanRelease(now)) {
     return Finish(
         now, absl::UnavailableError("the coordinator hears too few others: a change needs half of them"));
@@ -216,13 +213,8 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
   }
 
   wire::State next = WithPolicy(current->state(), *policy);
-  if (absl::Status heeded = CheckDrainsAreHeeded(now, reports_, current->policy(), next.policy());
-      !heeded.ok()) {
-    if (!unheeded_ || unheeded_->first != change.request.id()) unheeded_ = {change.request.id(), now};
-    // A host that has just been stopped is reported for a moment longer, so the command first tries again.
-    if (now < unheeded_->second + kStopIsReported)
-      return Finish(now, absl::ResourceExhaustedError(heeded.message()));
-    return Reject(now, *current, heeded);
+  for (const auto& [host, matcher] : view.hosts) {
+    if (host->process() != 0 && host->release() == 0) MarkAsProcessDrain(host->name(), next);
   }
   OpenFloors(now, reports_, next);
   for (const std::string& name : change.request.retire().names()) Retire(name, next);

@@ -85,8 +85,6 @@ class OperatorDesk {
   const LearningDesk& learning_;
   const ReportBook& reports_;
   std::deque<Change> changes_;
-  // The id of the last change whose drains a matcher would not heed, and when that was first found.
-  std::optional<std::pair<uint64_t, Time>> unheeded_;
   ChangeTurns turns_;
   // Only the latest write is heeded.
   uint64_t writes_ = 0;

@@ -32,7 +32,6 @@ class ReportBook {
     return matchers_.Attendance(now, snapshot, row);
   }
   const PoolBook& pools() const { return pools_; }
-  bool MayRun(const std::string& host) const { return matchers_.MayRun(host); }
   int CountMatchers() const { return static_cast<int>(matchers_.size()); }
   // Of the regions.
   double ShareHeard(Time now, const Snapshot& snapshot) const;

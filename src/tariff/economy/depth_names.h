@@ -6,8 +6,8 @@
 #include "tariff/v1/ranking.pb.h"
 
 // What a depth is called in an answer to one of a rollout's users. Only the host knows which version ran, so
-// it names the depth. Between nodes, a bare name is that of the joint table, which is all that hosts of 0.4.0
-// send. One that ends in kCandidateSuffix is already the user's own.
+// it names the depth. Between nodes, a bare name is that of the joint table.
+// One that ends in kCandidateSuffix is already the user's own.
 namespace tariff {
 
 // For the host.

@@ -55,7 +55,7 @@ wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes&
       HostName(config.region, config.hardware, config.any_number ? name : absl::StrCat(config.number)));
   hello.set_number(config.any_number ? 0 : config.number);
   hello.set_unnumbered(config.any_number);
-  if (config.any_number) hello.set_origin(config.origin);
+  hello.set_named_after_machine(config.named_after_machine);
   return hello;
 }
 
@@ -93,9 +93,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void Start(Time now) override {
     const uint64_t process = ProcessSeed(network().notary(), config_.seed);
     allowance_ = MakeSublease(now, *this, scheduler_, ledger_, process, config_.memory);
-    const std::string& name = config_.any_number && !config_.family.empty() ? config_.family : self().name();
     catching_up_ = std::make_unique<CatchingUp>(now, *this, network().notary(), config_.last_version.get(),
-                                                config_.matchers, name, process);
+                                                config_.matchers, self().name(), process);
     if (!config_.coordinators.empty()) catching_up_->AwaitCoordinators(now);
     matchers_.Start(now, allowance_->place());
   }

@@ -29,10 +29,8 @@ struct HostConfig {
   // Off for the lab's rivals, whose matchers expect no warmth. The pace is then the mean of warm and cold
   // work.
   bool tells_warm_from_cold = true;
-  // If each process makes up its own `name`: what its predecessor's had in common with it.
-  std::string family{};
-  // As in `Hello`.
-  uint64_t origin = 0;
+  // It was given no `name`, and has taken that of its machine.
+  bool named_after_machine = false;
   // Without it, a host that restarts under a cap needs a planner.
   std::shared_ptr<budget::SessionMemory> memory{};
   // Without it, a host that restarts needs a read.

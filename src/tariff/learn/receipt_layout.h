@@ -20,7 +20,6 @@ class ReceiptLayout {
   static uint64_t IdOf(const wire::Sample& sample) {
     return sample.depths_layout() != 0 ? sample.depths_layout() : sample.layout();
   }
-  // It only adds fields, so that a gateway of 0.4.0 can take the receipt too.
   void FromCatalog(wire::Sample& sample) const;
   // It leaves a sample of any other layout as it is. So a receipt of 0.4.0 holds for as long as its catalog.
   void ToCatalog(wire::Sample& sample) const;

@@ -42,7 +42,6 @@ struct Order : OpenRequest {
   std::array<HitRates::Age, kMaxScorers> ages{};
   // What its tenant is charged for its latest attempt, until the host says what that took.
   struct Deposit {
-    LinkId host{};
     Compute cost;
     Compute baseline;
   };

@@ -67,7 +67,6 @@ void Orders::Survey(Time now) {
   }
   absl::erase_if(suspects_,
                  [&](const auto& one) { return dispatcher_.requests().Find(one.second) == nullptr; });
-  absl::erase_if(metering_, [&](LinkId link) { return mesh_.FindPeer(link) == nullptr; });
 }
 
 void Orders::StateTenants(const Peer& host, wire::Beat& beat) const {
@@ -266,8 +265,7 @@ void Orders::Deliver(Time now, Order& order, Peer& host) {
   const Match& match = order.trade.match;
   ReturnDeposit(order);
   shares_.Charge(order.message.work().tenant(), match.cost, match.baseline_cost);
-  if (!order.message.work().tenant().empty())
-    order.deposit = Order::Deposit{host.link, match.cost, match.baseline_cost};
+  if (!order.message.work().tenant().empty()) order.deposit = Order::Deposit{match.cost, match.baseline_cost};
 
   wire::Work& work = *order.message.mutable_work();
   work.set_time_left_us((order.due - now - HopMargin(order.due - now) -
@@ -349,7 +347,6 @@ void Orders::Collect(MetricSink& sink) const {
 void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   const auto overages = std::move(*message.mutable_reply()->mutable_overages());
   message.mutable_reply()->clear_overages();
-  if (message.reply().has_lane_us() || !overages.empty()) metering_.insert(host.link);
   Follow(now, host, std::move(message));
   // A debt has a ceiling, so the deposit must come off it first.
   const auto compute = [](uint64_t us) { return Compute{static_cast<float>(us) * 1e-3F}; };
@@ -411,8 +408,7 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
 
 void Orders::ReturnDeposit(Order& order) {
   const std::optional<Order::Deposit> deposit = std::exchange(order.deposit, std::nullopt);
-  if (deposit && metering_.contains(deposit->host))
-    shares_.Settle(order.message.work().tenant(), deposit->cost * -1, deposit->baseline * -1);
+  if (deposit) shares_.Settle(order.message.work().tenant(), deposit->cost * -1, deposit->baseline * -1);
 }
 
 void Orders::Refuse(Time now, Order& order, bool still_trying) {

@@ -143,8 +143,6 @@ class Orders final : private Dispatcher::Hop {
   // The usable hosts' allowance, at the last survey.
   float lanes_ = 0;
   TenantShares shares_;
-  // The hosts that have stated lane time. Those of 0.2.0 do not, so there a tenant pays the forecast.
-  absl::flat_hash_set<LinkId> metering_;
   bool in_policy_ = false;
   Duration longest_deadline_{};
   // The share of recent replies in which a host said so.

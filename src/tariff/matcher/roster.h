@@ -145,8 +145,6 @@ class Roster {
   HostView& View(Place place) { return market_.View(At(place).id); }
   // Applies the version to a host that is there.
   void Settle(Time now, Place place);
-  // Whether it is among `State.drained_hosts`.
-  bool HasFormerDrain(Place place) const;
   static bool Unable(Time now, const Member& member);
   static wire::HostReport::State StateOf(Time now, const Member& member);
   void TakeShare(Place place);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "tariff/matcher/roster.h"
+#include "tariff/policy/process_drains.h"
 
 namespace tariff {
 namespace {
@@ -73,25 +74,7 @@ void Roster::Enrol(Time now, Peer& peer, bool own) {
   ++revision_;
   rolled_at_ = kLongAgo;
   Settle(now, {index, offset});
-  for (int other = 0; !snapshot_->state().drained_hosts().empty() && other < std::ssize(members); ++other) {
-    if (members[other].peer != nullptr && members[other].drained) Settle(now, {index, other});
-  }
   OnLoad(now, peer, peer.beat.received(), peer.beat.host());
-}
-
-// Hosts that share a machine and all their flags cannot be told apart, so the first by name take the drains.
-bool Roster::HasFormerDrain(Place place) const {
-  const wire::Hello& hello = At(place).peer->hello;
-  const auto drains =
-      std::ranges::count_if(snapshot_->state().drained_hosts(), [&](const wire::DrainedHost& host) {
-        return host.origin() == hello.origin() &&
-               host.name().starts_with(HostName(hello.region(), hello.hardware(), ""));
-      });
-  const auto comes_first = [&](const Member& other) {
-    return other.peer != nullptr && other.peer->hello.origin() == hello.origin() &&
-           other.peer->hello.name() < hello.name();
-  };
-  return drains > 0 && std::ranges::count_if(pools_[place.first].hosts, comes_first) < drains;
 }
 
 void Roster::Settle(Time now, Place place) {
@@ -99,7 +82,8 @@ void Roster::Settle(Time now, Place place) {
   const wire::Hello& hello = member.peer->hello;
   places_[member.peer->link] = place;
   const bool worked = !member.drained || LeavingAt(place);
-  member.drained = all_drained_ || snapshot_->IsDrained(hello.name()) || HasFormerDrain(place);
+  member.drained = all_drained_ || snapshot_->IsDrained(hello.name()) ||
+                   (hello.named_after_machine() && !ProcessDrains(snapshot_->state(), hello.name()).empty());
   if (!member.drained) member.undrained = snapshot_->version();
   // Gateways leave a drained region at once.
   SetLeaving(place, member.drained && worked && capped_ && member.own && member.share > 0 && !all_drained_);
@@ -153,6 +137,7 @@ void Roster::NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, 
     if (peer == nullptr) return;
     entry.set_version(Number(peer->version));
     entry.set_process(peer->hello.token());
+    entry.set_release(peer->hello.release());
     entry.set_first_version(peer->beat.first_version());
   };
   for (int index = static_cast<int>(pools_.size()) - 1; index >= 0; --index) {

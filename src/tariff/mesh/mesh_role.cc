@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/mesh/earlier_release.h"
 #include "tariff/mesh/host_credential.h"
 #include "tariff/policy/digest.h"
 
@@ -48,6 +49,7 @@ MeshRole::MeshRole(Network& network, wire::Hello self, uint64_t seed)
       signatures_(network.notary(), self_.kind()),
       dialer_(network, seed) {
   self_.set_protocol(kProtocol);
+  self_.set_release(kRelease);
   if (secret_.empty()) secret_ = absl::StrCat(seed);
 }
 
@@ -109,6 +111,14 @@ bool MeshRole::RefuseStranger(Time now, LinkId link, uint64_t fleet) {
   return true;
 }
 
+bool MeshRole::RefuseEarlierRelease(Time now, const Peer& peer) {
+  const PeerRelease release = JudgeRelease(self_.kind(), peer.hello, peer.beat);
+  if (release == PeerRelease::kMustGreetAgain) Drop(now, peer.link);
+  if (release == PeerRelease::kTooOld)
+    Refuse(now, peer.link, "it is older than release 0.5.0; upgrade the whole fleet to 0.5.0 first");
+  return release != PeerRelease::kAccepted;
+}
+
 void MeshRole::Forget(Time now, LinkId link) {
   if (callers_.erase(link) > 0) return OnCallerGone(now, link);
   const auto node = links_.extract(link);
@@ -157,6 +167,7 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
     message.mutable_reply()->mutable_answer()->set_host(peer.hello.name());
   if (message.has_beat()) {
     peer.beat = message.beat();
+    if (RefuseEarlierRelease(now, peer)) return;
     OnBeat(now, peer);
   }
   const bool unheard = peer.namesake || peer.version < peer.inherited;
@@ -188,7 +199,7 @@ void MeshRole::Admit(Time now, Link& link) {
                   absl::StrCat("it speaks protocol ", peer.hello.protocol(), ", and this node ", kProtocol,
                                "; the changelog says how to upgrade"));
   }
-  if (RefuseStranger(now, peer.link, peer.hello.fleet())) return;
+  if (RefuseEarlierRelease(now, peer) || RefuseStranger(now, peer.link, peer.hello.fleet())) return;
   if (peer.Is(wire::Hello::HOST) && !Covers(peer.credential, peer.hello))
     return Refuse(now, peer.link, "its certificate is for " + peer.credential.name);
   if (!MayActAs(peer.credential.kind, peer.hello.kind())) return Drop(now, peer.link);

@@ -1,9 +1,7 @@
 #include "tariff/node/machine.h"
 
 #include <sys/utsname.h>
-#include <unistd.h>
 
-#include "absl/strings/str_cat.h"
 #include "tariff/net/endpoint.h"
 #include "tariff/policy/validate.h"
 
@@ -15,12 +13,11 @@ std::string MachineName() {
   return machine.nodename;
 }
 
-std::string ProcessName() {
-  const std::string machine = MachineName();
-  std::string name = absl::StrCat(machine.substr(0, machine.find('.')), "-", getpid());
+std::string DefaultHostName() {
+  std::string name = MachineName();
   // Generated names differ at their ends.
-  while (!IsName(name)) name.erase(0, 1);
-  return name;
+  while (!name.empty() && !IsName(name)) name.erase(0, 1);
+  return name.empty() ? "unnamed" : name;
 }
 
 bool IsWildcard(const std::string& address) {

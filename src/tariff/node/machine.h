@@ -7,8 +7,8 @@ namespace tariff {
 
 std::string MachineName();
 
-// The machine's and the process's, as a name that a policy can hold.
-std::string ProcessName();
+// The machine's name, as one that a policy can hold.
+std::string DefaultHostName();
 
 // Whether HOST:PORT stands for all of this machine's addresses.
 bool IsWildcard(const std::string& address);

@@ -121,8 +121,6 @@ absl::StatusOr<wire::ChangeResult> Operator::Restore(Version version, const std:
   admin.mutable_restore()->set_preview(true);
   const absl::StatusOr<wire::AdminResponse> preview = Ask(admin);
   if (!preview.ok()) return preview.status();
-  // A coordinator of release 0.4.0 has taken that for the restore.
-  if (preview->has_changed()) return preview->changed();
   *admin.mutable_restore() = preview->restore();
   std::random_device entropy;
   admin.mutable_restore()->set_id(std::uniform_int_distribution<uint64_t>(1)(entropy));

@@ -79,13 +79,6 @@ void Note(const BlindRestore& restore, wire::Lineage& lineage) {
   lineage.set_blind_restore_unix_ms(restore.unix_ms);
 }
 
-// Only a restore of release 0.4.0 does, whose id is its number.
-bool GivesUpByNumber(const wire::State& stored, const wire::LineageTip& held) {
-  const BlindRestore blind = LastBlindRestore(stored);
-  return HasRestore(stored, blind.version) && held.version() < blind.version &&
-         held.unix_ms() <= blind.unix_ms;
-}
-
 int64_t ChangedAtMs(const wire::State& state) {
   const wire::Change& change = state.change();
   if (change.version() <= state.lineage().dated_version()) return state.lineage().changed_unix_ms();
@@ -166,7 +159,7 @@ bool AccountsFor(const Snapshot& next, const Snapshot& held) {
 }
 
 bool Replaces(const wire::State& stored, const wire::LineageTip& held) {
-  return AccountsFor(stored, held) || GivesUpByNumber(stored, held) ||
+  return AccountsFor(stored, held) ||
          std::ranges::count(stored.lineage().given_up_claims(), Digest(held)) > 0;
 }
 
@@ -244,8 +237,7 @@ void EnterRestore(uint64_t id, int64_t unix_ms, wire::State& restore) {
 bool LacksBlindRestore(const wire::LineageTip& held, const wire::State& state, uint64_t id) {
   const uint64_t version = state.lineage().blind_restore_version();
   if (id == 0 || LastRestore(state) != id || VersionOfRestore(state, id) != Version{version}) return false;
-  // A node of release 0.4.0 states no restore.
-  return held.has_unix_ms() ? held.restore() != id : held.version() < version;
+  return held.restore() != id;
 }
 
 void GiveUpLater(const wire::LineageTip& held, wire::State& state) {

@@ -10,9 +10,8 @@
 //
 // A restore names the histories that it gives up. Any other is a fork, and an operator must choose. The
 // restore of a backup is *blind* if too few coordinators have outlived it to know the last change. Its
-// witnesses may name more histories later (control/restore_witness.h). Release 0.4.0 names none, so its
-// restores give up all lower numbers, unless a clock objects. Those two count only in a version that comes
-// from the store.
+// witnesses may name more histories later (control/restore_witness.h), which count only in a version that
+// comes from the store.
 namespace tariff {
 
 inline constexpr int kRememberedRuns = 64;
@@ -22,7 +21,7 @@ inline constexpr int kRememberedRuns = 64;
 bool AccountsFor(const wire::State& next, const wire::LineageTip& held);
 bool AccountsFor(const Snapshot& next, const Snapshot& held);
 // Whether the store's version may take the place of `held`: it accounts for that, or a restore has
-// given it up as a claim, or by its number.
+// given it up as a claim.
 bool Replaces(const wire::State& stored, const wire::LineageTip& held);
 
 // What another node needs to know of `state` for these checks.

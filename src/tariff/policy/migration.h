@@ -6,11 +6,8 @@
 namespace tariff {
 
 // Gives a stored state today's format, and leaves one of any other format alone. The policy and the history
-// stay as they are, and each divided budget gets a cap, which counts the grants. Every coordinator must get
-// the same result, so it depends on nothing else.
+// stay as they are. Each divided budget gets a cap, which counts as a cut, so a region is taken to spend in
+// full until it is heard. Every coordinator must get the same result, so it depends on nothing else.
 void Migrate(wire::State& state);
-
-// Takes out of `State.drained_hosts` those whose former names are no longer drained.
-void DropUndrainedHosts(wire::State& state);
 
 }  // namespace tariff

@@ -11,7 +11,6 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/random.h"
 #include "tariff/policy/digest.h"
-#include "tariff/policy/former_allowances.h"
 #include "tariff/wire/packed.pb.h"
 
 namespace tariff {
@@ -204,7 +203,6 @@ absl::StatusOr<Packing> Packing::Unpack(std::string_view bytes, const Packing* b
     packing.strong_cells_digest_ = Digest({*cells});
   }
   if (packing.products_ && &state.policy() != policy) Borrow(packing.products_, *state.mutable_policy());
-  if (state.format() != kStateFormat) UnpackFormerAllowances(*rest, state);
   packing.digest_ = Digest({packing.strong_cells_digest_, *rest});
   packed.clear_cells();
   packed.clear_product_pack();

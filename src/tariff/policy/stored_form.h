@@ -2,13 +2,11 @@
 
 #include "tariff/wire/policy.pb.h"
 
-// A version holds its policy in terms that nodes of 0.4.0 can take too. They reject a drain that no cell
-// lists, and divide a power cap at or above the host budget only if it is in lanes. Both forms mean the same
-// to DrainedNames and CapLanes. Whatever edits or shows a policy uses the stated one.
+// Release 0.5.0 stored the drains that no cell lists apart, and a power cap at or above the host budget in
+// lanes. Such a version is signed, so it stays as it is. Both forms mean the same to DrainedNames and
+// CapLanes. Whatever edits or shows a policy uses the stated one.
 namespace tariff {
 
-// `policy` has passed validation.
-wire::Policy AsStored(wire::Policy policy);
 wire::Policy AsStated(wire::Policy policy);
 
 inline bool HasDrains(const wire::Policy& policy) {

@@ -4,9 +4,8 @@
 
 #include "tariff/policy/budgets.h"
 #include "tariff/policy/census_rows.h"
-#include "tariff/policy/former_allowances.h"
-#include "tariff/policy/migration.h"
 #include "tariff/policy/named.h"
+#include "tariff/policy/process_drains.h"
 #include "tariff/policy/snapshot.h"
 #include "tariff/policy/stored_form.h"
 #include "tariff/policy/validate.h"
@@ -72,8 +71,8 @@ wire::State FirstState(const wire::Policy& policy) {
 wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   wire::State after = before;
   after.set_version(before.version() + 1);
-  *after.mutable_policy() = AsStored(policy);
-  DropUndrainedHosts(after);
+  *after.mutable_policy() = AsStated(policy);
+  CarryExactDrains(before, after);
   wire::Plan& plan = *after.mutable_plan() = {};
   for (int region = 0; region < policy.regions_size(); ++region)
     plan.add_regions()->mutable_class_prices()->Resize(policy.classes_size(), 0);
@@ -82,7 +81,6 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   CarryPricesAndRoutes(before, after);
   CarryCaps(before, after);
   CarryCensus(before, after);
-  RescaleFormerAllowances(before.policy(), after);
   FitWishes(after);
   return after;
 }
@@ -103,8 +101,8 @@ uint64_t IdOfRestore(const wire::State& bare) { return bare.mark() + bare.versio
 
 wire::State TakeUpRestore(const wire::State& restored, wire::State present) {
   present.set_version(restored.version());
-  *present.mutable_drained_hosts() = restored.drained_hosts();
   wire::State next = WithPolicy(present, restored.policy());
+  *next.mutable_exact_drains() = restored.exact_drains();
   *next.mutable_change() = restored.change();
   *next.mutable_lineage() = restored.lineage();
   next.mutable_lineage()->clear_recovery();

@@ -37,7 +37,7 @@ void ArmSums::TakeOut(const wire::ArmReport& report, int outcome) {
 }
 
 void ArmSums::Merge(const wire::ArmReport& report, std::span<const int> repeats) {
-  const int more = IsPartial(report) ? 0 : kMeasures - kNetWorth;
+  const int more = kMeasures - kNetWorth;
   const auto is_sound = [&](const auto& sums, int measures) {
     return sums.size() == int64_t{report.rows_size()} * 2 * measures &&
            std::ranges::all_of(sums, [](float sum) { return std::isfinite(sum); });

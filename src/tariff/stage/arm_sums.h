@@ -17,11 +17,6 @@ inline constexpr double kRegionShare = 0.9;
 // Names one step of one rollout, so that nothing is counted for another. It is never 0.
 uint32_t StepKey(const wire::Rollout& rollout, wire::Rollout::Step step);
 
-// Whether it comes from a gateway of 0.4.0, which counts neither errors nor what lane time costs.
-inline bool IsPartial(const wire::ArmReport& report) {
-  return !report.rows().empty() && report.more_sums().empty();
-}
-
 // What the two arms' users got in one step. Sums add up, so gateways send them and coordinators merge them.
 class ArmSums {
  public:

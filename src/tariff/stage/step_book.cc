@@ -28,8 +28,6 @@ constexpr Duration kSettling = std::chrono::seconds(30);
 }  // namespace
 
 void StepBook::Add(Time now, const wire::Rollout& rollout, const wire::ArmReport& report) {
-  if (IsPartial(report)) partial_at_ = now;
-  if (partial_at_ && now > *partial_at_ + 2 * kLeastWindow) *this = {};
   if (now >= ids_since_ + kLeastWindow) {
     ids_since_ = now;
     ids_[1] = std::exchange(ids_[0], {});
@@ -46,15 +44,9 @@ void StepBook::Add(Time now, const wire::Rollout& rollout, const wire::ArmReport
   if (observed_ >= window_began_ + kLeastWindow) CloseWindow(rollout);
 }
 
-wire::Findings StepBook::Figures(const ArmSums& sums, double risk) const {
-  wire::Findings findings = Compare(sums, risk);
-  if (partial_at_) findings.clear_net_worth();
-  return findings;
-}
-
 void StepBook::CloseWindow(const wire::Rollout& rollout) {
   // These shares of the risk sum to 1.
-  const wire::Findings findings = Figures(window_, kRollbackRisk / ((windows_ + 1.0) * (windows_ + 2.0)));
+  const wire::Findings findings = Compare(window_, kRollbackRisk / ((windows_ + 1.0) * (windows_ + 2.0)));
   if (!findings.refusals().has_margin()) return;
   window_harm_ = FindHarm(findings, rollout.limits());
 
@@ -78,7 +70,7 @@ void StepBook::CloseWindow(const wire::Rollout& rollout) {
 }
 
 std::string StepBook::Harm(const wire::Rollout& rollout) const {
-  const wire::Findings findings = Figures(all_, kRollbackRisk);
+  const wire::Findings findings = Compare(all_, kRollbackRisk);
   if (std::string harm = FindHarm(findings, rollout.limits()); !harm.empty()) return harm;
   const wire::Findings::Figure& served = findings.served();
   if (served.has_margin() && served.candidate() + served.margin() < kLeastServed && observed_ >= kSettling) {
@@ -92,10 +84,9 @@ std::string StepBook::Harm(const wire::Rollout& rollout) const {
 }
 
 wire::Findings StepBook::Findings(const wire::Rollout& rollout) const {
-  wire::Findings findings = Figures(all_, kReportedRisk);
+  wire::Findings findings = Compare(all_, kReportedRisk);
   findings.set_seconds(Seconds(observed_));
   std::string waiting = FindDoubt(findings, rollout.limits());
-  if (partial_at_) waiting = "every gateway to be upgraded, since those of 0.4.0 do not count errors";
   if (waiting.empty() && refusing_ > 0) waiting = "refusals to end";
   if ((waiting.empty() && rollout.manual()) || IsTrial(rollout))
     waiting = "`tariff stage promote` or `tariff stage abort`";

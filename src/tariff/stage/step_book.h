@@ -23,13 +23,9 @@ class StepBook {
   wire::Findings Findings(const wire::Rollout& rollout) const;
 
  private:
-  wire::Findings Figures(const ArmSums& sums, double risk) const;
   void CloseWindow(const wire::Rollout& rollout);
 
   ArmSums all_;
-  // When the last partial report came. Those can show harm but cannot rule it out, so the step waits while
-  // they come, and then starts afresh.
-  std::optional<Time> partial_at_;
   // The last few seconds are also judged alone, or a long good record would hide a new fault.
   ArmSums window_;
   int windows_ = 0;

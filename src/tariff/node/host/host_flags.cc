@@ -17,15 +17,15 @@ void AddHostFlags(CLI::App& command, HostOptions& options) {
   const auto set_number = [&options](const std::string& text) {
     options.host.any_number = text == "any";
     if (options.host.any_number) {
-      options.host.name = ProcessName();
+      options.host.name = DefaultHostName();
+      options.host.named_after_machine = true;
     } else if (!absl::SimpleAtoi(text, &options.host.number)) {
       throw CLI::ValidationError("--number", text + " is neither a whole number from 0 nor `any`");
     }
   };
   options.host.any_number = true;
   CLI::Option* name =
-      command.add_option("--name", options.host.name,
-                         "Its name; by default its own key's, or the machine's and the process's id");
+      command.add_option("--name", options.host.name, "Its name; by default its own key's, or the machine's");
   command
       .add_option_function<std::string>("--number", set_number, "A number in place of that name, or `any`")
       ->excludes(name);

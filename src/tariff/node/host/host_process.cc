@@ -6,6 +6,7 @@
 #include "tariff/mesh/host_credential.h"
 #include "tariff/net/signal_watch.h"
 #include "tariff/node/host/guarded_host.h"
+#include "tariff/node/host/name_lock.h"
 #include "tariff/node/host/restart_turn.h"
 #include "tariff/node/host/session_file.h"
 #include "tariff/node/host/watchdog.h"
@@ -23,9 +24,9 @@ HostConfig WithName(HostConfig host, const Credential& own) {
   if (!host.any_number) return host;
   if (host.name.empty()) {
     const std::string of_key = own.name.substr(own.name.rfind('/') + 1);
-    host.name = IsShared(own) || of_key == "any" ? ProcessName() : of_key;
+    host.named_after_machine = IsShared(own) || of_key == "any";
+    host.name = host.named_after_machine ? DefaultHostName() : of_key;
   }
-  if (host.name == ProcessName()) host.family = MachineName();
   if (uint32_t number = 0; absl::SimpleAtoi(host.name, &number) && absl::StrCat(number) == host.name) {
     host.number = number;
     host.any_number = false;
@@ -67,6 +68,11 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
   process.config_ = WithName(options.host, own);
   const wire::Hello identity = IdentityOf(process.config_);
   if (absl::Status covered = CheckCredential(identity, own); !covered.ok()) return covered;
+  if (process.config_.named_after_machine) {
+    absl::StatusOr<Descriptor> lock = LockDefaultName(identity.name(), options.node.certs);
+    if (!lock.ok()) return lock.status();
+    process.name_lock_ = *std::move(lock);
+  }
   spdlog::info("this host is {}", identity.name());
   (*node)->tls()->Require(std::bind_front(CheckCredential, identity));
   process.node_ = *std::move(node);

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "tariff/disk/descriptor.h"
 #include "tariff/host/host.h"
 #include "tariff/node/host/ledger_writer.h"
 #include "tariff/node/host/real_lanes.h"
@@ -29,6 +30,7 @@ class HostProcess {
   HostProcess() = default;
 
   HostConfig config_;
+  Descriptor name_lock_;
   Duration longest_hang_{};
   std::function<void()> restart_;
   std::unique_ptr<LedgerWriter> ledger_;

@@ -7,24 +7,12 @@
 #include "tariff/node/host/remote_lanes.h"
 #include "tariff/node/host/remote_ranker.h"
 #include "tariff/node/host/thread_lanes.h"
-#include "tariff/node/machine.h"
 #include "tariff/node/shortage.h"
 
 namespace tariff {
-namespace {
-
-// Stores of 0.3.0 know their drained hosts by this hash, so it must not change.
-HostOptions WithOrigin(HostOptions options, const std::string& ranker) {
-  options.host.origin =
-      std::hash<std::string>()(absl::StrCat(MachineName(), " ", options.node.bind, " ", options.node.http,
-                                            " ", ranker, " ", options.ledger.string()));
-  return options;
-}
-
-}  // namespace
 
 absl::Status RunHost(const HostOptions& options, const std::shared_ptr<Ranker>& ranker) {
-  absl::StatusOr<HostProcess> process = HostProcess::Make(WithOrigin(options, ""));
+  absl::StatusOr<HostProcess> process = HostProcess::Make(options);
   if (!process.ok()) return process.status();
   // These are asked again below, where nothing could come of an error.
   absl::Status listed;
@@ -46,7 +34,7 @@ absl::Status RunHost(const HostOptions& options, const std::shared_ptr<Ranker>& 
 }
 
 absl::Status RunRemoteHost(const HostOptions& options, const std::string& address, Duration patience) {
-  absl::StatusOr<HostProcess> process = HostProcess::Make(WithOrigin(options, address));
+  absl::StatusOr<HostProcess> process = HostProcess::Make(options);
   if (!process.ok()) return process.status();
   absl::StatusOr<RemoteRanker> ranker = RemoteRanker::Describe(address, options.host.product);
   if (!ranker.ok()) return ranker.status();

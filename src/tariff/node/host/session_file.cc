@@ -35,7 +35,7 @@ constexpr size_t kPage = 4096;
 std::string BootId() { return ReadFile("/proc/sys/kernel/random/boot_id").value_or(""); }
 
 std::string LastingName(const HostConfig& host) {
-  return !host.any_number ? absl::StrCat(host.number) : host.family.empty() ? host.name : host.family;
+  return host.any_number ? host.name : absl::StrCat(host.number);
 }
 
 std::string Prefix(const std::string& kind, const std::string& digest) {
@@ -155,7 +155,7 @@ class VersionFile final : public VersionMemory {
   }
 
   void Store(uint64_t fleet, Version version) override {
-    // Unnamed hosts of one machine share the file, and one that lags must not lower it.
+    // Two processes in one name share the file, and one that lags must not lower it.
     version = std::max(version, Load(fleet).value_or(Version{}));
     mkdir(folder_.c_str(), S_IRWXU);
     if (IsPrivate(folder_)) {

@@ -82,7 +82,7 @@ absl::Status Supersede(Rpc& rpc, const std::string& stored, const SeedSource& so
   state.mutable_change()->set_unix_ms(absl::ToUnixMillis(now));
   const bool awaits_take_up = IsBareRestore(last.state()) && !last.state().lineage().recovery();
   const bool recovery = source.copy && !awaits_take_up;
-  // Otherwise it would pass for a restore, if a coordinator of release 0.4.0 took it up.
+  // Its new entry takes the place of the one that may hold an earlier release's restore.
   if (recovery) CarryLineage(last.state(), state);
   state.mutable_lineage()->set_recovery(recovery);
   state.set_mark(absl::Uniform<uint64_t>(absl::BitGen()));

@@ -232,6 +232,23 @@ TEST_F(OverdueCap, CountsHostsThatPauseOrStartWhileTheStoreIsDown) {
   expect_kept();
 }
 
+TEST_F(OverdueCap, LeavesNoShareToHostsThatStopInOrderUntilTheyReturn) {
+  share_ = 0.25;
+  ASSERT_TRUE(SetCap(kNoon, TrueTime() + 8, 0).has_changed());
+  RunFor(2s);
+  for (const NodeId member : All(Kind::kStore)) engine().Kill(member);
+  const std::vector<NodeId> hosts = All(Kind::kHost);
+  const std::vector<NodeId> stopped = {hosts[0], hosts[3]};
+  for (const NodeId host : stopped)
+    engine().Call(host, [this, host](Time now) { run_.fleet().role(host)->Drain(now); });
+  RunFor(1s);
+  for (const NodeId host : stopped) engine().Kill(host);
+  RunFor(7s);
+  EXPECT_THAT(LanesSpentIn(2s), testing::AllOf(testing::Gt(1.2), testing::Le(1.05 * 1.5)));
+  for (const NodeId host : stopped) engine().Start(host);
+  for (int second = 0; second < 6; ++second) EXPECT_LE(LanesSpentIn(1s), 1.05 * 1.5) << second;
+}
+
 TEST_F(OverdueCap, BindsUnderRoutersThatAllRestartWhileTheyHearNoCoordinator) {
   ASSERT_TRUE(SetCap(kNoon, TrueTime() + 7, 0).has_changed());
   RunFor(2s);

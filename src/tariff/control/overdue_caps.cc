@@ -15,6 +15,8 @@ namespace {
 
 // For this long, a host that moves can be in two matchers' reports.
 constexpr Duration kMove = FromMillis(750);
+// Listing every host takes a while. Reports name one that has stopped for several seconds.
+constexpr Duration kAttendancePeriod = FromMillis(500);
 // Each new ceiling goes to every host, so one that follows demand moves only by this much.
 constexpr double kStep = 0.02;
 // A second, for each lane. A share that fits only the mean of a trickle is too thin for any one request.
@@ -28,6 +30,28 @@ void OverdueCaps::Region::NoteLive(Time now, double lanes) {
   if (live.front().first > now - kMove) return;
   for (const auto& [at, earlier] : live) lanes = std::min(lanes, earlier);
   most_lanes = std::max(most_lanes, lanes);
+  remaining_lanes = std::max(remaining_lanes, lanes);
+}
+
+// `counted` is the version whose census the count began with.
+void OverdueCaps::Region::NoteDepartures(Version counted, const budget::Attendance& attendance) {
+  using enum budget::Attendance::Presence;
+  absl::flat_hash_set<uint64_t> left;
+  for (const budget::Attendance::Host& host : attendance.hosts) {
+    if (host.presence != kLeft) continue;
+    left.insert(host.process);
+    if (const auto known = processes.extract(host.process))
+      remaining_lanes = std::max(remaining_lanes - known.mapped(), 0.0);
+  }
+  // An earlier report may name a host that this census has already dropped, which must not go twice.
+  const auto is_earlier = [&](const auto& matcher) {
+    return matcher.presence == kHeard && matcher.own_version < counted;
+  };
+  if (std::ranges::any_of(attendance.matchers, is_earlier)) return;
+  processes.clear();
+  for (const budget::Attendance::Host& host : attendance.hosts) {
+    if (host.presence == kHeard && !left.contains(host.process)) processes[host.process] = host.lanes;
+  }
 }
 
 std::vector<OverdueCaps::Heard> OverdueCaps::Hear(Time now, const Snapshot& snapshot,
@@ -63,7 +87,9 @@ void OverdueCaps::Adopt(const Snapshot& snapshot) {
   if (std::exchange(change_, change) != change) regions_.clear();
   regions_.resize(counted_.regions.size());
   for (size_t index = 0; index < regions_.size(); ++index)
-    regions_[index] = {.most_lanes = counted_.regions[index], .informed = regions_[index].informed};
+    regions_[index] = {.most_lanes = counted_.regions[index],
+                       .remaining_lanes = counted_.regions[index],
+                       .informed = regions_[index].informed};
 }
 
 void OverdueCaps::Update(Time now, const wire::FleetTime& time, const Snapshot& snapshot,
@@ -74,7 +100,7 @@ void OverdueCaps::Update(Time now, const wire::FleetTime& time, const Snapshot& 
     return;
   }
   if (version_ != snapshot.version()) Adopt(snapshot);
-  const Count count = Recount(now, snapshot, Hear(now, snapshot, reports));
+  const Count count = Recount(now, snapshot, reports);
   epoch_.reset();
   if (time.reached_ms() != 0) epoch_ = now - std::chrono::milliseconds(time.reached_ms());
   stated_.clear();
@@ -94,7 +120,8 @@ void OverdueCaps::Update(Time now, const wire::FleetTime& time, const Snapshot& 
   ceilings_ = CeilingsForOverdueCaps(time, policy, count.working, absence_);
 }
 
-OverdueCaps::Count OverdueCaps::Recount(Time now, const Snapshot& snapshot, const std::vector<Heard>& heard) {
+OverdueCaps::Count OverdueCaps::Recount(Time now, const Snapshot& snapshot, const ReportBook& reports) {
+  const std::vector<Heard> heard = Hear(now, snapshot, reports);
   Count count;
   double all = 0;
   double known = 0;
@@ -105,15 +132,20 @@ OverdueCaps::Count OverdueCaps::Recount(Time now, const Snapshot& snapshot, cons
     region.informed |=
         (its.any_matcher && (row == nullptr || its.informed_matchers == row->matchers_size())) ||
         (row != nullptr && row->reached() >= change_);
+    if (row != nullptr && now >= region.attended_at + kAttendancePeriod) {
+      region.attended_at = now;
+      region.NoteDepartures(version_, reports.Attendance(now, snapshot, *row));
+    }
     region.NoteLive(now, its.live);
     // Replaced hosts can still spend beside a silent matcher. Most are dead, so they cost only depth.
     const bool misses_matchers = row != nullptr && its.counted_matchers < row->matchers_size();
-    const double lanes = std::max(region.most_lanes, misses_matchers ? static_cast<double>(row->lanes()) : 0);
+    // Hosts that have stopped may be back behind a matcher that is not heard.
+    const double most = its.any_matcher && !misses_matchers ? region.remaining_lanes : region.most_lanes;
+    const double lanes = std::max(most, misses_matchers ? static_cast<double>(row->lanes()) : 0);
     const double silent = std::max(lanes - its.live, 0.0);
     // After a retirement all silent hosts pass for replaced, even if too few have been heard in their place.
     const double unreplaced =
-        region.most_lanes > 0 ? std::clamp(snapshot.expected_lanes().regions[index], region.most_lanes, lanes)
-                              : lanes;
+        most > 0 ? std::clamp(snapshot.expected_lanes().regions[index], most, lanes) : lanes;
     count.heard += its.usable;
     count.working.fleet +=
         count.working.regions.emplace_back(its.usable + std::max(unreplaced - its.live, 0.0));

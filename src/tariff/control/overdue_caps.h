@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "tariff/control/demand_tracker.h"
 #include "tariff/control/report_book.h"
 #include "tariff/policy/budgets.h"
@@ -41,10 +42,16 @@ class OverdueCaps {
     // The most that were counted or live, and the latest live ones.
     double most_lanes = 0;
     std::deque<std::pair<Time, double>> live{};
+    // `most_lanes`, less the hosts that have since stopped in order, and the lanes of each process that still
+    // may.
+    double remaining_lanes = 0;
+    absl::flat_hash_map<uint64_t, uint32_t> processes{};
+    Time attended_at = kLongAgo;
     // All its matchers have had the last change, and so know of the cap.
     bool informed = false;
 
     void NoteLive(Time now, double lanes);
+    void NoteDepartures(Version counted, const budget::Attendance& attendance);
   };
   struct Count {
     // Those that can get work, and those together with the ones that are no longer heard.
@@ -57,7 +64,7 @@ class OverdueCaps {
 
   static std::vector<Heard> Hear(Time now, const Snapshot& snapshot, const ReportBook& reports);
   void Adopt(const Snapshot& snapshot);
-  Count Recount(Time now, const Snapshot& snapshot, const std::vector<Heard>& heard);
+  Count Recount(Time now, const Snapshot& snapshot, const ReportBook& reports);
 
   Version version_{};
   uint64_t change_ = 0;

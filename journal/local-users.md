@@ -20,6 +20,7 @@ Through a proxy it also acted with the proxy's key. The `--http` pages showed th
 - **A closed socket reads as root's.** A caller could send a report and close before the accept. The table then gives user 0 and inode 0, so the inode is checked. `PeerUserTest.IsNobodyOnceThatHasClosed` shows it.
 - If the connection is gone, the lookup falls back to a listener on that port. That is refused too.
 - gRPC dials IPv4 addresses from an IPv6 socket. The IPv4 lookup finds it, and a test does the same.
+- A socket that is bound to an interface, as by `curl --interface lo`, is found only if the lookup names that. We first refused such callers, even root.
 - A kernel without `tcp_diag` answers as if there were no such socket. We first dropped those connections silently, as ended. They are now refused with a warning.
 - The table gives a user but no groups. Membership comes from the user database, which can be a server, so it is asked off the loop and remembered for 5 s.
   A container's user is in no such database, which is why there is `--local-users` beside the group.

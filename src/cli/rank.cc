@@ -63,7 +63,7 @@ absl::StatusOr<v1::RankResponse> Send(const Flags& flags, v1::RankRequest reques
   if (!(*client)->AwaitServing(FromSeconds(flags.timeout_s))) {
     return absl::UnavailableError(
         absl::StrCat("no gateway takes requests: none runs there, or no host serves (see `tariff status`)",
-                     flags.tls ? "" : ", or it needs --tls"));
+                     flags.tls ? "" : ", or it needs --tls, or its --local-users leaves you out"));
   }
   return (*client)->Rank(std::move(request), FromMillis(flags.deadline_ms));
 }

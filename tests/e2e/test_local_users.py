@@ -18,20 +18,21 @@ UNLISTED = 54321
 HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
 
 
-def connect(user, address):
+def connect(user, address, interface=b""):
     """A socket belongs to the user who made it."""
     os.seteuid(user)
     try:
         made = socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET)
     finally:
         os.seteuid(0)
+    made.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, interface)
     made.settimeout(60)
     made.connect(address)
     return made
 
 
-def is_served(user, address):
-    with connect(user, address) as connection:
+def is_served(user, address, interface=b""):
+    with connect(user, address, interface) as connection:
         connection.sendall(HTTP2_PREFACE)
         return connection.recv(1) != b""
 
@@ -62,6 +63,17 @@ def test_a_local_user_without_a_key_is_not_served(fleet, role):
     assert not is_served(NOBODY.pw_uid, address)
     assert not is_served(NOBODY.pw_uid, (f"::ffff:{fleet.ip}", 7400))
     fleet.await_log(role, f"user {NOBODY.pw_uid} may not use this plaintext port")
+
+
+def test_a_caller_that_is_bound_to_the_loopback_interface_is_known(fleet):
+    address = start(fleet, "gateway")
+    assert is_served(0, address, b"lo")
+    assert not is_served(NOBODY.pw_uid, address, b"lo")
+    fleet.await_log("gateway", f"user {NOBODY.pw_uid} may not use this plaintext port")
+
+
+def test_a_request_that_no_plaintext_gateway_takes_names_this_cause_too(tmp_path):
+    assert "--local-users" in ByHand(tmp_path).run("rank", "--timeout", 0.1).stderr
 
 
 def test_named_users_and_a_groups_members_are_served(fleet):

@@ -24,6 +24,8 @@ namespace {
 constexpr Duration kMembershipLasts = std::chrono::seconds(5);
 // For one entry of the user database. A group's lists its members.
 constexpr size_t kEntryBytes = 1 << 20;
+// The same in every network namespace.
+constexpr uint32_t kLoopbackInterface = 1;
 
 // Calls getpwnam_r or one of its kin. The entry points into `text`.
 template <class Entry, class Key>
@@ -100,6 +102,8 @@ absl::StatusOr<uid_t> PeerUser(int socket) {
   inet_diag_sockid& id = question.body.id;
   Describe(peer, id.idiag_sport, id.idiag_src);
   Describe(own, id.idiag_dport, id.idiag_dst);
+  // A socket that is bound to an interface is found only by that one. Any other is found by all.
+  id.idiag_if = kLoopbackInterface;
   std::ranges::fill(id.idiag_cookie, INET_DIAG_NOCOOKIE);
 
   struct {

@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 from contextlib import closing
+from functools import partial
 
 import pytest
 
@@ -93,19 +94,21 @@ def test_nor_before_any_coordinator_has_seen_the_store(gone_back):
     assert not file.exists(), "it lacks the cut"
 
 
+def start_of_three(fleet, *numbers):
+    """Starts those of three coordinators, each with a folder."""
+    addresses = [f"{fleet.ip}:{7420 + number}" for number in range(3)]
+    fleet.coordinator = ",".join(addresses)
+    for number in numbers:
+        peers = ",".join(address for address in addresses if address != addresses[number])
+        place = ["--name", f"c{number}", "--region", "local", "--listen", addresses[number], "--peers", peers]
+        state = ["--store", fleet.store, "--data", fleet.folder / f"c{number}", "--policy", POLICY]
+        fleet.start(f"c{number}", "coordinator", *place, *state)
+
+
 def test_nor_after_a_coordinator_without_the_change_has_written_on(tmp_path):
     """Two of three coordinators have saved a cut. The third meets the store's old disk alone."""
     with closing(ByHand(tmp_path)) as fleet:
-        addresses = [f"{fleet.ip}:{7420 + number}" for number in range(3)]
-
-        def start(*numbers):
-            for number in numbers:
-                peers = ",".join(address for address in addresses if address != addresses[number])
-                place = ["--name", f"c{number}", "--region", "local", "--listen", addresses[number]]
-                state = ["--store", fleet.store, "--data", tmp_path / f"c{number}", "--policy", POLICY]
-                fleet.start(f"c{number}", "coordinator", *place, "--peers", peers, *state)
-
-        fleet.coordinator = ",".join(addresses)
+        start = partial(start_of_three, fleet)
         fleet.start_store("--new")
         start(0, 1, 2)
         fleet.tariff("budget", 0.8, "--timeout", 60)
@@ -129,6 +132,28 @@ def test_nor_after_a_coordinator_without_the_change_has_written_on(tmp_path):
         restore(fleet, file)
         start(0, 1, 2)
         assert "fleet_budget = 0.5" in fleet.tariff("policy", "show", "--timeout", 60)
+
+
+def test_in_a_move_only_the_store_with_every_change_is_saved_and_no_restore_is_advised(tmp_path):
+    with closing(ByHand(tmp_path)) as fleet:
+        old, new = fleet.store, f"{fleet.ip}:7440"
+        fleet.start_store("--new")
+        place = ["--listen", new, "--members", new, "--data", tmp_path / "new"]
+        fleet.start("new", "store", "run", *place, "--new")
+        fleet.await_log("new", "ready\n")
+        start_of_three(fleet, 0, 1, 2)
+        fleet.tariff("budget", 0.8, "--timeout", 60)
+        fleet.store, file = new, tmp_path / "b.db"
+        for number, (whole, lacking) in enumerate([(old, new), (new, old)]):
+            fleet.stop(f"c{number}")
+            start_of_three(fleet, number)
+            fleet.await_log(f"c{number}", "ready\n")
+            wait_for(lambda: fleet.run("price", "set", number + 1).returncode == 0, "a change")
+            fleet.tariff("store", "backup", file, "--members", whole)
+            saved = file.read_bytes()
+            refused = fleet.run("store", "backup", file, "--members", lacking)
+            assert refused.returncode == 4 and "the store has lost versions" in refused.stderr, refused.stderr
+            assert file.read_bytes() == saved
 
 
 def test_a_rollback_after_a_restore_undoes_the_last_change(control):

@@ -195,8 +195,11 @@ absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem:
       continue;
     }
     const auto& [database, holdings] = *fetched;
-    absl::Status written = CheckReplaces(database, file);
-    if (!accept_loss) written.Update(fleet.ok() ? CheckHasEveryChange(database, *fleet) : fleet.status());
+    // This comes first, since to restore the file would give up what the coordinators can still refill.
+    absl::Status written =
+        fleet.ok() && !accept_loss ? CheckHasEveryChange(database, *fleet) : absl::OkStatus();
+    written.Update(CheckReplaces(database, file));
+    written.Update(fleet.status());
     if (written.ok()) written = WriteDurably(file, database);
     return written.ok() ? absl::StatusOr<Version>(Version{holdings.version()}) : written;
   }

@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 from harness import ROOT, TARIFF, popen, wait_for
-from operating import await_answers, await_status, need, region_of, samples
+from operating import ROOMY_FLEET, await_answers, await_status, need, region_of, samples
 
 RULES = ROOT / "deploy" / "alerts.yml"
 
@@ -54,11 +54,18 @@ def test_every_role_exports_what_the_rules_and_the_manual_name(shared_fleet):
         assert series["process_cpu_seconds_total"] > 0, name
         # Nothing is labelled by host, cell or request, so a scrape does not grow with the fleet.
         assert not [each for each in series if re.search(r"[{,](host|cell|user|surface)=", each)], name
-    for role in ("gateway", "matcher", "host"):
-        assert sum(series.get(f"tariff_{role}_answers_total", 0) for series in scraped.values()) >= 900
     exported = metric_names(" ".join(each for series in scraped.values() for each in series))
     assert metric_names(RULES.read_text()) <= exported
     assert exported <= metric_names((ROOT / "docs" / "metrics.md").read_text())
+
+
+def test_every_role_counts_the_answers_that_hosts_give(make_fleet):
+    # The deadline is long, since a router does not count an answer that a busy machine has made late.
+    fleet = make_fleet(ROOMY_FLEET)
+    with fleet.load():
+        await_answers(fleet.find("host"), 1000)
+        for role in ("gateway", "matcher", "host"):
+            assert sum(samples(node)[f"tariff_{role}_answers_total"] for node in fleet.find(role)) >= 900
 
 
 def test_every_roles_metrics_are_well_formed(shared_fleet):

@@ -11,4 +11,7 @@ A model-run trial of `tariff demo` in a browser found five cases in which status
 | A dead region fell from version 54 to "53 when last heard". | `version_in_force` allows for matchers that were never heard, so it falls to the oldest gateway's last report. | `version_last_heard` is a separate figure, used only for display. | Keeping `version_in_force` from falling: `--wait` relies on its caution. |
 
 What is left: a coordinator that restarts forgets that a region had a standby, and then names the region without turning yellow.
-And if a region dies soon after one of its matchers did, status can show "23 when last heard" beside a cut of version 17 that is "not yet in force". It was seen once, and not traced.
+
+Status also showed "23 when last heard" beside a cut of version 17 that was "not yet in force". We took it for a race, but it happens whenever a region loses one matcher, takes a change, and then falls silent.
+The census goes on counting the first matcher, which never confirmed the change. That is excused only while all of the region's hosts are heard, so `version_in_force` falls back. The caution is right, since the matcher may only be cut off.
+The words were not, and now say "not confirmed by every node".

@@ -10,7 +10,7 @@ import grpc
 import pytest
 
 from harness import wait_for
-from operating import await_status, need, samples
+from operating import await_status, need, region_of, samples
 
 TWO_PRODUCTS = """
 seed = 1
@@ -113,7 +113,9 @@ def test_the_live_page_shows_what_is_not_heard_as_unknown(fleet, browser):
         wait_for(lambda: "good" in tone_of(browser, "version"), "a whole fleet")
     for node in fleet.find("gateway") + fleet.find("matcher", "west"):
         node.stop()
-    wait_for(lambda: text_of(browser, "refusals").startswith("?"), "the traffic to be unknown")
+    # The tile shows "?" as soon as one gateway is silent, while the others' last reports still count.
+    wait_for(lambda: "no gateway reports" in text_of(browser, "refusals"), "the traffic to be unknown")
+    assert text_of(browser, "refusals").startswith("?")
     wait_for(lambda: "? / 4" in text_of(browser, "regions"), "west's hosts to be unknown")
     assert "Gateways whose traffic is unknown" in text_of(browser, "notices")
     assert "good" not in tone_of(browser, "version")
@@ -328,6 +330,22 @@ def test_a_lost_region_shows_no_older_version_than_before(shared_fleet, browser)
     browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": lost})
     browser.get(f"http://{shared_fleet.find('coordinator')[0].http}/")
     wait_for(lambda: "54 when last heard" in text_of(browser, "versions"), "the version")
+
+
+def test_a_change_that_was_in_force_is_only_unconfirmed_once_its_region_is_lost(fleet, browser):
+    browser.get(f"http://{fleet.find('coordinator')[0].http}/")
+    await_health(fleet, browser, "IDLE", "")
+    fleet.tariff("budget", 0.9, "--wait")
+    first, second = fleet.find("matcher", "west")
+    first.stop()
+    await_status(fleet, lambda seen: seen["health"] == "IMPAIRED" and not seen["laggards"], "no laggard")
+    fleet.tariff("budget", 0.2, "--wait")
+    await_status(fleet, lambda seen: seen["in_force"], "the cut")
+    for node in [second, *fleet.find("host", "west")]:
+        node.stop()
+    await_status(fleet, lambda seen: region_of(seen, "west")["unknown_hosts"] == 4, "west to be silent")
+    assert "stored, but NOT CONFIRMED by every node in west (" in fleet.tariff("status").stdout
+    wait_for(lambda: "not confirmed by every node in west;" in text_of(browser, "version"), "the page")
 
 
 def test_no_product_shows_zero_refusals_while_all_are_refused(make_fleet, browser):

@@ -53,6 +53,11 @@ std::string Laggards(const Status& status, const std::string& region) {
   return FirstFew(std::move(names));
 }
 
+std::string NameWithLaggards(const Status& status, const std::string& region) {
+  const std::string cause = Laggards(status, region);
+  return cause.empty() ? region : absl::StrCat(region, " (", cause, ")");
+}
+
 std::string DescribePressure(const Status::Region& region) {
   const std::string cost =
       region.pressure() > 1 ? "requests are refused"
@@ -115,9 +120,26 @@ std::string DescribeVersion(const Status::Region& region) {
   return absl::StrCat(region.version_last_heard(), " when last heard");
 }
 
+// A silent region's last matchers may have had the change, while a node that fell silent before them lacks
+// it.
+std::string DescribeReach(const Status& status) {
+  const uint64_t change = status.change().version();
+  std::vector<std::string> lacking;
+  std::vector<std::string> unconfirmed;
+  for (const Status::Region& region : status.regions()) {
+    if (region.version_in_force() >= change) continue;
+    const bool had_it = region.unknown_hosts() > 0 && region.version_last_heard() >= change;
+    (had_it ? unconfirmed : lacking).push_back(NameWithLaggards(status, region.name()));
+  }
+  std::vector<std::string> gaps;
+  if (!lacking.empty()) gaps.push_back("NOT YET IN FORCE in " + absl::StrJoin(lacking, ", "));
+  if (!unconfirmed.empty())
+    gaps.push_back("NOT CONFIRMED by every node in " + absl::StrJoin(unconfirmed, ", "));
+  return gaps.empty() ? "in force in every region" : "stored, but " + absl::StrJoin(gaps, ", and ");
+}
+
 std::string Heading(const Status& status) {
   const wire::Change& change = status.change();
-  const std::string lacking = DescribeLacking(status, Version{change.version()});
   std::vector<Row> rows = {
       {"Health", DescribeHealth(status)},
       {"Stored", absl::StrCat("version ", status.version(), ", planned by ",
@@ -125,7 +147,7 @@ std::string Heading(const Status& status) {
                               status.coordinator(), " sees it", Obstacle(status))},
       {"Last change",
        absl::StrCat("version ", change.version(), " by ", change.author(), ": ", change.summary())},
-      {"", lacking.empty() ? "in force in every region" : "stored, but NOT YET IN FORCE in " + lacking},
+      {"", DescribeReach(status)},
       {"Fleet", DescribeSpend(status)},
       {"Traffic", DescribeTraffic(status)}};
   const auto& reasons = status.traffic().refusals_by_reason();
@@ -329,8 +351,7 @@ std::string DescribeLacking(const Status& status, Version version, bool with_mod
     const bool lacks_model =
         with_model && region.has_version_with_model() && region.version_with_model() < Number(version);
     if (region.version_in_force() >= Number(version) && !lacks_model) continue;
-    const std::string cause = Laggards(status, region.name());
-    regions.push_back(cause.empty() ? region.name() : absl::StrCat(region.name(), " (", cause, ")"));
+    regions.push_back(NameWithLaggards(status, region.name()));
   }
   return absl::StrJoin(regions, ", ");
 }

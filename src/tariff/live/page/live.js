@@ -211,11 +211,25 @@ function versionTerm(region) {
   return term(region.name, text, region.in_force && isHeard(region) ? "" : "warn");
 }
 
+/**
+ * Where the last change may not be in force, as `tariff status` puts it.
+ * @param {Status} status
+ */
+function describeGaps({ change, regions }) {
+  /** @param {Region} region */
+  const hadIt = (region) => region.unknown_hosts > 0 && Number(region.version_last_heard) >= Number(change.version);
+  /** @param {string} words @param {boolean} had */
+  const gap = (words, had) => {
+    const names = regions.filter((it) => !it.in_force && hadIt(it) === had).map((it) => it.name);
+    return names.length ? [`${words} ${names.join(", ")}`] : [];
+  };
+  return [...gap("not yet in force in", false), ...gap("not confirmed by every node in", true)].join(", and ");
+}
+
 /** @param {Status} status */
 function drawVersions(status) {
   const { change, regions } = status;
-  const lacking = regions.filter((region) => !region.in_force).map((region) => region.name);
-  const state = status.in_force ? "in force everywhere" : `stored, not yet in force in ${lacking.join(", ")}`;
+  const state = status.in_force ? "in force everywhere" : `stored, ${describeGaps(status)}`;
   fill("source", `as ${status.coordinator} sees it`);
   const heard = regions.every(isHeard);
   // A version that is in force must not make a fleet look well.

@@ -322,10 +322,10 @@ TEST_F(NodesAheadOfTheStore, AnOverdueCapDoesNotForkTheHistoryBeforeRoutersAreHe
   EXPECT_FALSE(StatusAt(coordinators_[0]).store_behind());
 }
 
-enum StayDown { kNone, kHalfOfTheCoordinators, kThoseAndAMatcher };
+enum StayDown { kNone, kTwoOfFiveCoordinators, kThoseAndAMatcher };
 class HostsAheadOfTheStore : public NodesAheadOfTheStore, public testing::WithParamInterface<StayDown> {};
 INSTANTIATE_TEST_SUITE_P(, HostsAheadOfTheStore,
-                         testing::Values(kNone, kHalfOfTheCoordinators, kThoseAndAMatcher));
+                         testing::Values(kNone, kTwoOfFiveCoordinators, kThoseAndAMatcher));
 
 TEST_P(HostsAheadOfTheStore, AreNamedAndNoChangeIsInForceUntilTheyHaveIt) {
   const size_t old_disk = store().versions().size();
@@ -336,6 +336,7 @@ TEST_P(HostsAheadOfTheStore, AreNamedAndNoChangeIsInForceUntilTheyHaveIt) {
   for (const Kind kind : {Kind::kMatcher, Kind::kGateway})
     std::ranges::copy(All(kind), back_inserter(restarted));
   for (const NodeId node : restarted) engine().Kill(node);
+  RewindFolders(restarted, old_disk);
   store().Rewind(old_disk);
   if (GetParam() == kThoseAndAMatcher) std::erase(restarted, All(Kind::kMatcher)[1]);
   if (GetParam() != kNone)

@@ -1,5 +1,6 @@
 // Restores that a cell, or a part of one, cannot hear of.
 #include "failures/cells.h"
+#include "failures/folders.h"
 #include "failures/known.h"
 
 namespace tariff::lab {
@@ -286,6 +287,7 @@ void RestoreAndForget(Cells& trial, const wire::State& backup) {
 
 // So do the coordinators.
 void RestoreAndForgetAll(Cells& trial, const wire::State& backup) {
+  LoseFolders(trial);
   const std::vector<NodeId> coordinators = trial.All(Kind::kCoordinator);
   trial.Kill(coordinators);
   RestoreAndForget(trial, backup);

@@ -105,11 +105,12 @@ wire::FleetStatus MeshCoordinator::Status(Time now, const std::string& product) 
   view.reaches_store = store_.Reachable(now);
   view.change_age = now - changed_at_;
   reports_.Fill(now, view);
-  colleagues_.Fill(now, quorum_.others(), view);
+  colleagues_.Fill(now, quorum_.members(), view);
   ahead_.Fill(view);
   wire::FleetStatus status = MakeStatus(*snapshot(), view);
   status.set_store_write_error(store_.write_error());
   status.set_hears_too_few(!quorum_.CanRelease(now));
+  if (status.hears_too_few()) status.set_majority_awaits(quorum_.Shortfall(now));
   status.set_store_awaits(refill_.Awaited());
   if (status.store_awaits().empty()) status.set_store_awaits(lost_hosts_.Awaited());
   status.set_store_behind(!status.store_awaits().empty());

@@ -39,7 +39,7 @@ Time Tenure::Renew(Time now) {
   if (now >= quorum_.current_at() + 2 * kReadPeriod && now >= asked_store_at_ + kReadPeriod) {
     asked_store_at_ = now;
     store_.Read(now, [this, now](Time at, const absl::StatusOr<SnapshotPtr>& read) {
-      // A store that has lost its successor's claim would name it again, but half of the others know better.
+      // A store that has lost its successor's claim would name it again, but a majority knows better.
       if (read.ok() && *read && !store_.Behind() && Names(**read) && quorum_.CanRelease(at))
         read_at_ = std::max(read_at_, now);
     });

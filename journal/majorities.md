@@ -1,0 +1,47 @@
+# Majorities, folders and members
+
+## The problem
+
+Half of the coordinators could acknowledge a change, so that two regions could go on without either. Four runs then lost a change, or lowered a host's version:
+
+- One of two coordinators missed it, the store went back, and every node restarted.
+- A coordinator without a folder counted as having saved it.
+- Folders took no writes, and it was released 0.3 s later all the same.
+- Two coordinators had no `--peers`, so each was its own majority.
+
+We had called the first [unfixable](limits-of-the-control-plane.md). That assumed that two sites are all that there is.
+
+## The rules, and what each closes
+
+| rule | closes |
+| --- | --- |
+| One threshold, `n / 2 + 1`, for releases, polls and rolls. Partial polls are gone. | the first run |
+| Every coordinator has a folder, and only a save counts. One whose last save failed says that it has no vote, so nobody stores versions that cannot be released. | the second and third |
+| The version names the members. | the fourth |
+| A coordinator whose folder was empty has no vote until it has polled a majority of the others, or has heard every member. Until then it saves nothing, or a restart would give it a vote. | a new disk that makes a majority with those who missed the change |
+
+`model/folders.pml` finds a fault without any one of the first, second and last.
+
+## How the members change
+
+| option | why it won or lost |
+| --- | --- |
+| A command adds or removes one. | Lost. `--peers` must change anyway, so there would be two steps that can disagree, and scaling the Helm chart would need a hook. |
+| Refuse links from a coordinator with another list. | Lost. Lists differ during every rolling change, and one that dials nobody has no link to refuse. |
+| **The planner makes the change that a majority's lists ask for, one member at a time.** | Won. The manual's steps stay as they were. Release 0.5.0 already stored the names, so an upgraded fleet has its members from its first read. |
+| Joint majorities, for several changes at once. | Lost. A second set in each version, to save a second. |
+
+A fleet that has lost its majority needs no command either. Starting a coordinator under a lost name, with an empty folder, is the operator's statement that the old folder is gone.
+
+## What is left
+
+An old folder looks like a sound one. If the store goes back with it, and all other holders are away, a majority without the change goes on. To close that, every restart would have to wait for all members,
+so one dead coordinator and one restart would stop all plans. We kept the store as the second witness. Hosts that remember the change do not serve, and it comes back, or forces a choice, with its first holder.
+
+## Wrong guesses
+
+- We expected a coordinator at a third site to need no code. It won the race to store version 1, and so planned, with every lease crossing to a site without routers. Its turn now comes last.
+- It also reported a change as in force beside routers that held a lost version, since only their own coordinators knew of them. Those now tell the others.
+- We let the simulator's first version wait for folders too. That changed which matcher each host first met, and tests of stranded floors with it. Its fleets now begin with that version committed; a daemon's never do.
+- Adding the simulated tiebreaker gave every later machine another seed, and tests with tight limits failed by chance. It now draws its own.
+- Most tests of forks had a majority of coordinators forget everything. With empty folders those now refuse to go on, so the tests give them old folders.

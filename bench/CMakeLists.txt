@@ -6,7 +6,7 @@ target_link_libraries(tariff-bench PRIVATE benchmark::benchmark_main fennel tari
 
 # The planner's benchmarks share a fixture with its tests.
 target_include_directories(tariff-bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(tariff-bench PRIVATE tariff_control tariff_gateway tariff_matcher tariff_lab tariff_check tariff_policy_file)
+target_link_libraries(tariff-bench PRIVATE tariff_control tariff_frame tariff_gateway tariff_matcher tariff_lab tariff_check tariff_policy_file)
 add_subdirectory(forwarding)
 add_subdirectory(store)
 add_subdirectory(bare_host)

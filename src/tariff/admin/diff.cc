@@ -7,10 +7,10 @@
 #include "absl/strings/str_join.h"
 #include "tariff/admin/stage_text.h"
 #include "tariff/economy/arms.h"
+#include "tariff/economy/utf8.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/products.h"
 #include "tariff/policy/settings.h"
-#include "tariff/policy/utf8.h"
 
 namespace tariff {
 namespace {

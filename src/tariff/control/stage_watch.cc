@@ -5,7 +5,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/diff.h"
 #include "tariff/admin/stage_change.h"
-#include "tariff/policy/utf8.h"
+#include "tariff/economy/utf8.h"
 
 namespace tariff {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_replace.h"
-#include "tariff/policy/utf8.h"
+#include "tariff/economy/utf8.h"
 
 namespace tariff {
 

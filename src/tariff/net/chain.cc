@@ -4,7 +4,7 @@
 #include <ctime>
 #include <memory>
 
-#include "tariff/policy/utf8.h"
+#include "tariff/economy/utf8.h"
 
 namespace tariff {
 

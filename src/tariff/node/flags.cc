@@ -12,7 +12,7 @@
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_replace.h"
 #include "tariff/disk/files.h"
-#include "tariff/policy/utf8.h"
+#include "tariff/economy/utf8.h"
 #include "tariff/policy/validate.h"
 
 namespace tariff {

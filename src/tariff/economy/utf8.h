@@ -3,6 +3,7 @@
 
 #include <boost/locale/encoding_utf.hpp>
 #include <string>
+#include <string_view>
 
 namespace tariff {
 
@@ -11,6 +12,13 @@ inline std::string WholeLetters(const std::string& text) {
   return boost::locale::conv::utf_to_utf<char>(text);
 }
 
-inline bool IsUtf8(const std::string& text) { return WholeLetters(text) == text; }
+inline bool IsUtf8(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  for (auto next = text.begin(); next != text.end();) {
+    const utf::code_point letter = utf::utf_traits<char>::decode(next, text.end());
+    if (letter == utf::illegal || letter == utf::incomplete) return false;
+  }
+  return true;
+}
 
 }  // namespace tariff

@@ -1,0 +1,1 @@
+tariff_library(tariff_frame tariff_economy)

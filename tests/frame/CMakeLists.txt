@@ -1,0 +1,1 @@
+tariff_test(frame_test tariff_frame)

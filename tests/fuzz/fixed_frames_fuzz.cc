@@ -1,0 +1,51 @@
+// The parser of fixed frames, and what the two ends of the request path make of them.
+
+#include <cstdlib>
+
+#include "tariff/frame/codec.h"
+#include "tariff/frame/public_api.h"
+
+namespace tariff::frame {
+namespace {
+
+template <class Frame>
+std::string Bytes(const Frame& frame) {
+  std::string body(Measure(frame).value(), 0);
+  Write(frame, body);
+  return body;
+}
+
+// A router must be able to keep what it has parsed, and pass it on unchanged.
+template <class Frame>
+void PassOn(std::string_view body) {
+  Frame frame;
+  if (!Parse(body, frame).ok()) return;
+  const std::string sent = Bytes(frame);
+  std::string storage;
+  Keep(frame, storage);
+  Frame next;
+  if (Bytes(frame) != sent || !Parse(sent, next).ok() || Bytes(next) != sent) std::abort();
+  if constexpr (requires { next.request; }) {
+    v1::RankRequest request;
+    Fill(next.request, request).IgnoreError();
+  } else if constexpr (requires { next.ranking; }) {
+    v1::Answer answer;
+    if (Fill(next.ranking, answer).ok() && !answer.ParseFromString(answer.SerializeAsString())) std::abort();
+  }
+}
+
+template <class... Frames>
+void PassOnAsEach(std::string_view body) {
+  (PassOn<Frames>(body), ...);
+}
+
+}  // namespace
+}  // namespace tariff::frame
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace tariff::frame;
+  const google::protobuf::LogSilencer quiet;
+  PassOnAsEach<Call, Work, Cancel, Answer, Refusal, Error, Ack, HostLoad>(
+      {reinterpret_cast<const char*>(data), size});
+  return 0;
+}

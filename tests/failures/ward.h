@@ -16,6 +16,7 @@ class Patient final : public Ranker, public Lanes {
   Patient(Ranker& ranker, Lanes& lanes) : ranker_(ranker), lanes_(lanes) {}
 
   std::vector<std::string> Scorers() const override { return ranker_.Scorers(); }
+  bool Resumes() const noexcept override { return ranker_.Resumes(); }
   absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
                                                  const Catalog& catalog) override {
     if (ailment != Ailment::kRefuses) return ranker_.Begin(request, catalog);

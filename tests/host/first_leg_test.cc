@@ -25,6 +25,22 @@ TEST_F(FirstLeg, AnswersAtItsBestDepthThoughAShallowerHeadIsSoldForMore) {
   EXPECT_EQ(Serve([this](wire::Work& work) { SellEveryHead(work); }), "wide");
 }
 
+// The baseline is expected to take 5 ms, and takes 125 of the 180.
+TEST_F(FirstLeg, GivesASlowBaselineTheTimeThatWasKeptForTheSecondHost) {
+  for (const bool interruptible : {true, false}) {
+    interruptible_ = interruptible;
+    Start(1);
+    item_us_["light"] = 1250;
+    const auto keep_half = [this](wire::Work& work) {
+      SellEveryHead(work);
+      work.mutable_handoff()->set_reserved_us(90'000);
+    };
+    const Time due = now_ + FromMillis(180);
+    EXPECT_EQ(Serve(keep_half), "base");
+    EXPECT_EQ(calls_.back().batches.front().due, due);
+  }
+}
+
 TEST_F(FirstLeg, SellsNoHeadThatNeedsAnExcludedScorer) {
   Start(1, R"(scorers = { light.item_cost_us = 50, mid.item_cost_us = 100, heavy.item_cost_us = 500 }
               depths.base = { stages = [{ light = 100 }], quality = 1 }

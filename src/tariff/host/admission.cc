@@ -21,6 +21,12 @@ float Faded(float baseline_load, Duration idle) {
   return baseline_load * std::exp(-static_cast<float>(Seconds(idle)) / kBaselineMemorySeconds);
 }
 
+// To the next job of a pass over the queue. The first host of a handoff has its place by the end of its own
+// part, so the `room` that was found for one baseline may be too much for the next.
+void MoveOn(const Job& next, Time& by, Compute& room) {
+  if (std::exchange(by, next.baseline_due()) > next.baseline_due()) room = {};
+}
+
 // Of the jobs that have their baselines: the one whose further work is worth least for its cost. May be null.
 std::shared_ptr<Job> LeastWorthDepth(std::span<const std::shared_ptr<Job>> jobs) {
   const std::shared_ptr<Job>* least = nullptr;
@@ -52,7 +58,7 @@ std::optional<Ledger::Refusal> Scheduler::Shortfall(Time now, const Job& job, Ti
   room = std::min(by_meter, by_clock * duty);
   if (needed <= room && by > now) return std::nullopt;
   // It is the limit that refuses, unless this baseline would be late even alone on a lane without one.
-  const bool limited = job.BaselineLeft() < lanes_.ByClock(now, job.due() - now) * duty;
+  const bool limited = job.BaselineLeft() < lanes_.ByClock(now, job.baseline_due() - now) * duty;
   const auto reason = limited ? v1::Refusal::OVER_HARD_LIMIT : v1::Refusal::NO_TIME;
   if (limited && needed > by_meter) return Ledger::Refusal{0, reason, span, needed, by_meter};
   return Ledger::Refusal{0, reason, span, needed / duty, by_clock};
@@ -77,11 +83,12 @@ std::optional<Ledger::Refusal> Scheduler::Misfit(Time now, const Job& job, bool 
   Compute room;
   const float duty = 1 / (1 + (1 / lanes_.Duty(now) - 1) * (1 + kQueueOverrun));
   const Duration prompt = Rhythm::For(job.pipeline().deadline()).patience + FromMillis(needed.amount);
-  const Time by = may_bounce ? std::min(job.due(), now + prompt) : job.due();
+  Time by = may_bounce ? std::min(job.baseline_due(), now + prompt) : job.baseline_due();
   std::optional<Ledger::Refusal> why = Shortfall(now, job, by, needed, room, duty);
   for (++other; other != jobs_.baselines().end() && !why; ++other) {
     needed += (*other)->BaselineLeft();
-    why = Shortfall(now, job, (*other)->due(), needed, room, duty);
+    MoveOn(**other, by, room);
+    why = Shortfall(now, job, by, needed, room, duty);
   }
   return why;
 }
@@ -140,13 +147,15 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
 void Scheduler::HandBackLateBaselines(Time now) {
   Compute ahead = lanes_.Committed(now, true);
   Compute room;
-  for (size_t index = 0; index < jobs_.size();) {
-    const Job& job = *jobs_.all()[index];
+  Time by = now;
+  jobs_.Update();
+  for (size_t index = 0; index < jobs_.baselines().size();) {
+    Job& job = *jobs_.baselines()[index];
     const Compute left = job.BaselineLeft();
-    if (const auto why = left > Compute{}
-                             ? Shortfall(now, job, job.due(), ahead + left, room, lanes_.Duty(now))
-                             : std::nullopt) {
-      Refuse(now, jobs_.all()[index], *why);
+    MoveOn(job, by, room);
+    if (const auto why =
+            left > Compute{} ? Shortfall(now, job, by, ahead + left, room, lanes_.Duty(now)) : std::nullopt) {
+      Refuse(now, job.shared_from_this(), *why);
     } else {
       ahead += left;
       ++index;

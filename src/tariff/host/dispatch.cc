@@ -32,9 +32,7 @@ constexpr float kHeldAnswersLeave = 0.375F;
 constexpr Duration kLongestWritePeriod = FromMillis(4);
 
 // With less time it came from afar or is a retry, and someone may be about to give up on it.
-bool Young(const Job& job) {
-  return job.due() + job.reserved() - job.arrived() >= job.pipeline().deadline() * 3 / 5;
-}
+bool Young(const Job& job) { return job.baseline_due() - job.arrived() >= job.pipeline().deadline() * 3 / 5; }
 
 int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready& ready) {
   const Compute fixed = work.paces.Fixed(ready.scorer);

@@ -24,7 +24,7 @@ DepthSet DepthsOfLeg(const Pipeline& pipeline, ScorerSet held, DepthSet excluded
     return depths;
   }
   wire::Handoff& handoff = *work.mutable_handoff();
-  // Work that was delayed on its way must not lose its baseline for the sake of depth.
+  // Work that was delayed on its way keeps some time for its own stages.
   const Duration spare = time_left - Rhythm::For(pipeline.deadline()).patience;
   handoff.set_reserved_us(std::clamp(spare, {}, Duration(handoff.reserved_us())).count());
   for (int index = 0; index < handoff.worth_size(); ++index) {

@@ -391,7 +391,7 @@ Batch Job::Take(int items, bool optional) {
           FromMillis(cost.amount) + Duration(1),
           scorer,
           whole,
-          due_};
+          optional ? due_ : baseline_due()};
 }
 
 void Job::NoteWarmth(int scorer, const Pace& pace) {

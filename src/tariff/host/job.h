@@ -76,7 +76,9 @@ class Job : public std::enable_shared_from_this<Job> {
       std::unique_ptr<Ranking> ranking, const wire::Work& work, DepthSet allowed, const Pace& pace);
 
   const Origin& origin() const { return origin_; }
+  // When it is to leave. A baseline may go on into the time that is kept for a handoff.
   Time due() const { return due_; }
+  Time baseline_due() const { return due_ + reserved(); }
   const Rank& rank() const { return listing_.rank; }
   bool queued() const { return listing_.tally != nullptr; }
   // A `busy` host has several requests in each period of writes.
@@ -212,6 +214,8 @@ class Job : public std::enable_shared_from_this<Job> {
   bool AddsNothing() const { return resumed() && !deeper_; }
   // The time after it is due that is a second host's.
   Duration reserved() const { return leg_ ? leg_->reserved : Duration{}; }
+  // Gives that time to its baseline, and does no more here. It must be in no queue.
+  void ReclaimReserved();
   // Adds to its final answer what a second host needs, if one is to go on.
   void HandOff(wire::Reply& reply) const;
 

@@ -39,6 +39,11 @@ void Job::BeginLeg(const wire::Work& work) {
   hold_after_.reset();
 }
 
+void Job::ReclaimReserved() {
+  due_ += std::exchange(leg_->reserved, {});
+  Stop(v1::Explanation::DEADLINE);
+}
+
 absl::Status Job::OpenStage(int stage) {
   if (!resumed() || stage != std::ssize(pipeline_.splits().heads()[leg_->head.value_or(0)].stages))
     return Contain([&] { ranking_->Open(aim(), stage); });

@@ -85,7 +85,8 @@ void Scheduler::MeterStatements(Time now, const JobPtr& job) {
   if (!job->costs().probes()) return;
   job->MeterStatements(PaceOf(*job), [&](int scorer, Compute item) {
     // It may have held up another host already.
-    if (job->casualties() > 0 && item.amount > Millis(job->due() - now)) return RequestCosts::Room::kNone;
+    if (job->casualties() > 0 && item.amount > Millis(job->baseline_due() - now))
+      return RequestCosts::Room::kNone;
     return FindRoom(now, job, scorer, FromMillis((item * kItemOverrun).amount));
   });
 }
@@ -101,7 +102,7 @@ void Scheduler::ProbeBaseline(Time now, Job& job) {
   // Such a statement may be true. If it is only a new unit, its gateway soon sends the prior instead.
   if (costs.callers_costs() && std::ranges::any_of(stages, too_long)) return;
   if (!probes_.MayRun(now, costs.DebtorOf(stages.front().scorer))) return;
-  Compute plan = Compute{Millis(job.due() - now)} * kBaselineShare;
+  Compute plan = Compute{Millis(job.baseline_due() - now)} * kBaselineShare;
   if (costs.callers_costs()) {
     // Like a new source's, it is planned by the policy's figure. A busy host has no room for more.
     Compute by_policy;

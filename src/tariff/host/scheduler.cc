@@ -237,6 +237,10 @@ void Scheduler::Expire(Time now) {
       if (job->on_a_lane()) job->OnOverdue(lanes_.RanFor(now, *job));
       if (!job->done()) job->Stop(hung_ ? v1::Explanation::FAILURE : v1::Explanation::DEADLINE);
       Leave(now, {job});
+    } else if (job->due() <= now && job->reserved() > Duration::zero()) {
+      jobs_.Remove(*job);
+      job->ReclaimReserved();
+      jobs_.Add(job);
     } else if (hung_) {
       Refuse(now, job, {.reason = v1::Refusal::NO_TIME});
     } else {

@@ -1,6 +1,9 @@
 // What stock gRPC clients may send, in raw HTTP/2 frames. One odd call must not harm the others.
 #include <nghttp2/nghttp2.h>
 
+#include <map>
+
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "net/calls.h"
 #include "net/harness.h"
@@ -84,6 +87,67 @@ class OddCaller : public NetTest {
 };
 
 using testing::ElementsAre;
+
+// Calls of a gateway that refuses each at once.
+class RefusedCaller : public OddCaller {
+ protected:
+  RefusedCaller() {
+    refusal_.mutable_refusal()->set_reason(v1::Refusal::NO_HOST);
+    refusal_.mutable_refusal()->set_gateway_cut_off(true);
+    gateway_.serving = false;
+    gateway_.longest_request = std::chrono::minutes(1);
+    gateway_.on_message = [this](LinkId link, const wire::Message&) {
+      wire::Message message;
+      *message.mutable_response() = refusal_;
+      gateway_.board.Send(link, std::move(message));
+    };
+  }
+
+  // What a call on a new connection gets.
+  std::string Outcome(const std::string& settings, const Metadata& metadata = {}) {
+    nghttp2_hd_deflate_del(deflater_);
+    nghttp2_hd_deflate_new(&deflater_, 4096);
+    const RawPeer peer(loop_, front_->address(), {},
+                       NGHTTP2_CLIENT_MAGIC + Frame(NGHTTP2_SETTINGS, 0, 0, settings) + Call(1, metadata));
+    const std::map<std::string, std::string> signs = {
+        {"refusal", refusal_.SerializeAsString()},
+        {"503", "\003503"},
+        {"reset", Frame(NGHTTP2_RST_STREAM, 0, 1, std::string{0, 0, 0, NGHTTP2_REFUSED_STREAM})}};
+    std::string outcome;
+    RunUntil([&] {
+      for (const auto& [name, bytes] : signs) {
+        if (absl::StrContains(peer.heard, bytes)) outcome = name;
+      }
+      return !outcome.empty();
+    });
+    return outcome;
+  }
+
+  v1::RankResponse refusal_;
+  // No header table, no push, and the largest window.
+  const std::string nginx_{"\0\1\0\0\0\0\0\2\0\0\0\0\0\4\x7f\xff\xff\xff", 18};
+};
+
+TEST_F(RefusedCaller, IsSentAwayByACutOffGatewayOnlyThroughAProxy) {
+  EXPECT_EQ(Outcome(""), "refusal");
+  EXPECT_EQ(Outcome(nginx_), "reset");
+  EXPECT_EQ(Outcome("", {{"x-forwarded-proto", "http"}}), "503");
+}
+
+TEST_F(RefusedCaller, IsNotSentAwayByAGatewayThatServesSome) {
+  gateway_.serving = true;
+  EXPECT_EQ(Outcome(nginx_), "refusal");
+}
+
+TEST_F(RefusedCaller, IsNotSentAwayIfNoGatewayHasHosts) {
+  refusal_.mutable_refusal()->set_gateway_cut_off(false);
+  EXPECT_EQ(Outcome(nginx_), "refusal");
+}
+
+TEST_F(RefusedCaller, IsNotSentAwayWithoutTheTimeToTryAnotherGateway) {
+  gateway_.longest_request = Duration(1);
+  EXPECT_EQ(Outcome(nginx_), "refusal");
+}
 
 TEST_F(OddCaller, MayPutASpaceAtEitherEndOfAValue) {
   EXPECT_THAT(Served(Call(1, {{"x-trace", "abc "}, {"user-agent", " mine"}})), ElementsAre(1, 99));

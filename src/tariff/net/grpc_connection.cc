@@ -39,8 +39,8 @@ nghttp2_nv Fixed(std::string_view name, std::string_view value) {
   return Field(name, value, NGHTTP2_NV_FLAG_NO_COPY_NAME | NGHTTP2_NV_FLAG_NO_COPY_VALUE);
 }
 
-Fields ResponseFields() {
-  return {Fixed(":status", "200"), Fixed("content-type", "application/grpc"),
+Fields ResponseFields(std::string_view http_status = "200") {
+  return {Fixed(":status", http_status), Fixed("content-type", "application/grpc"),
           Fixed("grpc-accept-encoding", kGrpcEncodings)};
 }
 
@@ -59,6 +59,13 @@ void WithStatus(Fields fields, const absl::Status& status, absl::FunctionRef<voi
 
 std::string_view Text(const uint8_t* bytes, size_t size) {
   return {reinterpret_cast<const char*>(bytes), size};
+}
+
+// nginx adds no header of its own. It turns off header compression and flow control, which gRPC's libraries
+// leave on.
+bool IsNginx(nghttp2_session* session) {
+  return nghttp2_session_get_remote_settings(session, NGHTTP2_SETTINGS_HEADER_TABLE_SIZE) == 0 &&
+         nghttp2_session_get_remote_settings(session, NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE) == INT32_MAX;
 }
 
 class Rejected final : public GrpcCall {
@@ -228,6 +235,17 @@ void GrpcCall::Shed() {
   if (connection_ != nullptr) connection_->Reset(*this, NGHTTP2_ENHANCE_YOUR_CALM);
 }
 
+bool GrpcCall::SendProxyAway(std::string_view why) {
+  if (connection_ == nullptr) return false;
+  // nginx counts no status against a server once it has sent the call on, but it does count a reset.
+  if (IsNginx(connection_->session_)) {
+    connection_->Reset(*this, NGHTTP2_REFUSED_STREAM);
+    return true;
+  }
+  if (forwarded_) Finish(absl::UnavailableError(std::string(why)));
+  return forwarded_;
+}
+
 GrpcConnection::GrpcConnection(std::unique_ptr<Stream> stream, Server server)
     : stream_(std::move(stream)), server_(std::move(server)) {
   session_ = Callbacks::NewSession(*this);
@@ -380,6 +398,7 @@ void GrpcConnection::Accept(int32_t id) {
   call.encoding_ = ParseGrpcEncoding(headers_.encoding);
   Account(call);
   call.arrived_ = stream_->arrived();
+  call.forwarded_ = headers_.forwarded;
   if (!headers_.traceparent.empty()) call.traceparent_ = headers_.traceparent;
   if (timeout) call.deadline_ = call.arrived_ + *timeout;
   if (!known) return call.Finish(absl::UnimplementedError("no method " + headers_.path));
@@ -452,7 +471,9 @@ void GrpcConnection::Push(GrpcCall& call) {
   if (std::exchange(call.responding_, true)) {
     nghttp2_session_resume_data(session_, call.id_);
   } else if (call.output_.empty()) {
-    WithStatus(ResponseFields(), *call.status_, [&](const Fields& fields) {
+    // Some proxies read no grpc-status.
+    const bool try_another = call.forwarded_ && absl::IsUnavailable(*call.status_);
+    WithStatus(ResponseFields(try_another ? "503" : "200"), *call.status_, [&](const Fields& fields) {
       nghttp2_submit_response(session_, call.id_, fields.data(), fields.size(), nullptr);
     });
   } else {

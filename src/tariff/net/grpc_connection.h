@@ -81,6 +81,9 @@ class GrpcCall {
   bool AskRoomFor(size_t bytes);
   // At a server: drops what was written, and ends the call with RESOURCE_EXHAUSTED.
   void Shed();
+  // At a server that has written nothing: if the call came through a proxy, fails it in the way that turns
+  // the proxy to another server. Returns whether it did.
+  bool SendProxyAway(std::string_view why);
 
  private:
   friend class GrpcConnection;
@@ -102,6 +105,8 @@ class GrpcCall {
   bool asks_for_room_ = false;
   // What a server is to send, or what a client has been told.
   std::optional<absl::Status> status_;
+  // As in GrpcHeaders.
+  bool forwarded_ = false;
   bool responding_ = false;
   bool finished_ = false;
   bool cancelled_ = false;

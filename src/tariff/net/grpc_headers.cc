@@ -29,7 +29,7 @@ void GrpcHeaders::Clear() {
        {&path, &http_status, &timeout, &encoding, &grpc_status, &grpc_message, &traceparent}) {
     text->capacity() > kMaxMessageBytes ? std::string().swap(*text) : text->clear();
   }
-  is_post = is_grpc = false;
+  is_post = is_grpc = forwarded = false;
 }
 
 void GrpcHeaders::Note(std::string_view name, std::string_view value) {
@@ -41,6 +41,7 @@ void GrpcHeaders::Note(std::string_view name, std::string_view value) {
   if (name == "grpc-encoding") encoding = value;
   if (name == "grpc-status") grpc_status = value;
   if (name == "grpc-message") grpc_message = value;
+  if (name == "via" || name == "forwarded" || name.starts_with("x-forwarded-")) forwarded = true;
   // W3C has a malformed one ignored. The ranker's library judges the rest, so this only keeps it short, and
   // text.
   if (name == "traceparent" && value.size() <= kMaxTraceparentBytes &&

@@ -26,6 +26,8 @@ struct GrpcHeaders {
   std::string traceparent;
   bool is_post = false;
   bool is_grpc = false;
+  // It has a header that only proxies add.
+  bool forwarded = false;
 };
 
 std::optional<Duration> ParseGrpcTimeout(std::string_view text);

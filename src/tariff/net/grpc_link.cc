@@ -140,6 +140,7 @@ class ServedCall : public Link, public GrpcCall, public std::enable_shared_from_
   }
 
   bool open() const { return open_; }
+  bool Serving() const { return board_.attached() && board_.role().Serving(); }
   Duration LongestRequest() const { return board_.attached() ? board_.role().LongestRequest() : Duration{}; }
   RequestMemory::Account& account() { return account_; }
 
@@ -167,8 +168,22 @@ class UnaryCall final : public ServedCall {
   void Respond(const v1::RankResponse& response, std::string&& payload) override {
     if (!IsFinal(response)) return;
     if (response.has_error()) return Finish(absl::InvalidArgumentError(response.error()));
+    // A proxy cannot read a refusal, and would go on choosing the gateway that refuses fastest.
+    if (response.has_refusal() && IsForAnotherGateway(response.refusal()) &&
+        SendProxyAway("this gateway is cut off from the fleet's hosts"))
+      return;
     WriteWith(response, std::move(payload));
     Finish();
+  }
+
+  // If the whole fleet has no hosts, a proxy that shunned every gateway would only prolong that. And a proxy
+  // gives the next gateway the call's whole time again, so a call that has waited here gets its refusal.
+  bool IsForAnotherGateway(const v1::Refusal& refusal) const {
+    if (Serving()) return false;
+    const Duration longest = LongestRequest();
+    const bool has_policy = longest > Duration::zero();
+    if (!has_policy) return true;
+    return refusal.gateway_cut_off() && Now() - started_ <= std::min(deadline() - started_, longest) / 4;
   }
 
   // A busy client sends a call's headers long before its message.

@@ -178,6 +178,13 @@ groups:
         annotations:
           summary: "{{ $labels.region }} has only one matcher."
           runbook: docs/runbook.md#tariffonematcherleft
+      - alert: TariffHostsEjected
+        expr: max(tariff_fleet_ejected_hosts) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some rankers fail requests that their peers serve."
+          runbook: docs/runbook.md#tariffhostsejected
       - alert: TariffLaggards
         expr: min(tariff_fleet_laggards) > 0
         for: 30m

@@ -12,6 +12,7 @@ tests:
       - {series: 'tariff_store_member_up{instance="b", member="m"}', values: 0x90}
       - {series: 'tariff_region_live_matchers{instance="a", region="east"}', values: 2x90}
       - {series: 'tariff_region_live_matchers{instance="b", region="east"}', values: 1x90}
+      - {series: tariff_fleet_ejected_hosts, values: 0x20 1x2 0x67}
       - {series: 'tariff_fleet_laggards{instance="a"}', values: 0x90}
       - {series: 'tariff_fleet_laggards{instance="b"}', values: 9x90}
       - {series: 'tariff_fleet_change_version{instance="a"}', values: 7x90}
@@ -48,6 +49,7 @@ tests:
       - {series: tariff_store_behind, values: 1x90}
       - {series: 'tariff_store_member_up{member="m"}', values: 0x90}
       - {series: tariff_fleet_laggards, values: 1x90}
+      - {series: tariff_fleet_ejected_hosts, values: 1x90}
       - {series: 'tariff_region_live_matchers{region="east"}', values: 1x90}
       - {series: tariff_fleet_change_version, values: 7x90}
       - {series: 'tariff_region_version{region="east"}', values: 6x90}
@@ -86,6 +88,7 @@ tests:
           - {labels: '{alertname="TariffStoreBehind"}', value: 1}
           - {labels: '{alertname="TariffNoPlanner"}', value: 1}
           - {labels: '{alertname="TariffStoreMemberDown"}', value: 1}
+          - {labels: '{alertname="TariffHostsEjected"}', value: 1}
           - {labels: '{alertname="TariffLaggards"}', value: 1}
           - {labels: '{alertname="TariffNodeNotServing"}', value: 1}
           - {labels: '{alertname="TariffRetrying"}', value: 1}

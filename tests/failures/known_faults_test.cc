@@ -90,8 +90,8 @@ TEST(KnownBug, HostsThatBarelyCarryTheBaselinesRefuseSomeWhileRestartedOnesWait)
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
 }
 
-// A matcher names no hard limit once most of its hosts have timed out. Until then their queues look full.
-TEST(KnownBug, HostsThatBeginToStallAreReportedAsTheHardLimitForAMoment) {
+// Their queues look full before most of them have timed out.
+TEST(Reasons, HostsThatBeginToStallAreNotReportedAsTheHardLimit) {
   const Scenario scenario = Script(7s, R"(
       deadline_ms = 60
       cell_hosts = 6
@@ -104,7 +104,7 @@ TEST(KnownBug, HostsThatBeginToStallAreReportedAsTheHardLimitForAMoment) {
       { at_s = 4, do = "stall", role = "host", fraction = 0.5, pick = 1, length_ms = [10, 40], share = 0.7 })");
   const bool holds = HoldsOnEverySeed(
       scenario, [](const Trial& trial) { return trial.Figure("hard_limit_falsely_named") == 0; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
+  EXPECT_TRUE(holds);
 }
 
 // Those that are refused were sent before the pause, and had gone abroad from a full region.

@@ -19,6 +19,16 @@ TEST(Reasons, FullLanesAreNotCalledAShortageOfProcessorTimeWhileHostsStall) {
   EXPECT_LT(overloaded, trial.Unanswered() / 10);
 }
 
+TEST(Reasons, AnOverloadOfBaselinesIsReportedAsTheHardLimit) {
+  for (const std::string settings : {"", "deadline_ms = 50", "host_budget = 1", "fleet_budget = 0.3"}) {
+    Trial trial(
+        Script(6s, settings + "\nregions.east = { hosts = { gen2 = 6 }, rate = [[2, 300], [2.1, 3000]] }"));
+    trial.run().Finish();
+    const auto named = std::ranges::count(trial.records(), v1::Refusal::OVER_HARD_LIMIT, &RecordRow::reason);
+    EXPECT_GT(named, trial.Unanswered() * 8 / 10) << settings;
+  }
+}
+
 // The region spends far less than its budget, since three of its four cells mostly stand still.
 TEST(Reasons, StallingHostsAreNotReportedAsTheHardLimit) {
   Trial trial(Script(8s, "cell_hosts = 3\nregions.east = { hosts = { gen2 = 12 }, rate = 2400 }",

@@ -329,6 +329,18 @@ TEST_F(StreamTest, RequestsShareACallAndFailAlone) {
   EXPECT_NE(result[1].malformed, "");
 }
 
+TEST_F(StreamTest, ResourceExhaustedMeansBusyUnlessAMessageWasTooLarge) {
+  const char* cause = "too much work";
+  Connect([&](GrpcCall& call, std::string_view /*message*/) {
+    call.Finish(absl::ResourceExhaustedError(cause));
+  });
+  EXPECT_TRUE(std::ranges::all_of(Score({kSound, kSound + 1}), &BatchResult::busy));
+  cause = "Received message larger than max (5000000 vs. 4194304)";
+  const BatchResult result = Score({kSound})[0];
+  EXPECT_TRUE(result.failed);
+  EXPECT_FALSE(result.busy);
+}
+
 TEST_F(StreamTest, RequestsThatWouldMakeACallTooLargeGoBackUnscored) {
   Connect(Respond);
   const CallResult result = Score(std::vector<uint64_t>(20, kSound), 9000);

@@ -52,6 +52,8 @@ std::string MissingNodes(const Status& status) {
                                           short_of_hosts.empty() ? " hosts run in " : " in ", region.name()));
   }
   std::string text = short_of_hosts.empty() ? "" : ", and only " + figures::FirstFew(short_of_hosts);
+  if (const uint32_t ejected = status.ejected_host_count(); ejected > 0)
+    absl::StrAppend(&text, ", and ", ejected, ejected == 1 ? " host is" : " hosts are", " ejected");
   const uint32_t laggards = status.laggard_count();
   if (laggards == 0) return text;
   std::set<std::string> regions;

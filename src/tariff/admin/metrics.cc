@@ -129,6 +129,8 @@ void CollectFleet(const Status& status, MetricSink& sink) {
   sink.Gauge("tariff_fleet_deadline_seconds", "The policy's deadline.", status.deadline_ms() / 1e3);
   sink.Gauge("tariff_fleet_slow_hosts", "Hosts that are at least twice as slow as their pool.",
              status.slow_host_count());
+  sink.Gauge("tariff_fleet_ejected_hosts", "Hosts whose rankers fail requests that their peers serve.",
+             status.ejected_host_count());
   sink.Gauge("tariff_fleet_laggards", "Nodes that are silent or behind.", status.laggard_count());
   sink.Gauge("tariff_fleet_pinned", "1 if the depth is pinned.", !status.pinned_depth().empty());
   sink.Gauge("tariff_fleet_shadow", "1 in shadow mode.", status.shadow());

@@ -79,7 +79,8 @@ void ListNodes(const Snapshot& snapshot, const FleetView& view, Status& status) 
     host.set_name(report->name());
     host.set_matcher(matcher->matcher());
     const auto state = matchers[host.matcher()].silent() ? wire::HostReport::SILENT : report->state();
-    host.set_state(absl::AsciiStrToLower(wire::HostReport::State_Name(state)));
+    const bool ejected = state == wire::HostReport::UNABLE && report->ejected_for() != wire::NO_FAULT;
+    host.set_state(ejected ? "ejected" : absl::AsciiStrToLower(wire::HostReport::State_Name(state)));
   }
   for (auto& [name, matcher] : matchers) {
     matcher.set_name(name);

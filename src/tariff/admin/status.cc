@@ -197,6 +197,17 @@ Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurve
   return region;
 }
 
+void NameEjectedHosts(const FleetView& view, Status& status) {
+  for (const FleetView::Host& host : view.hosts) {
+    if (host.report->ejected_for() == wire::NO_FAULT) continue;
+    status.set_ejected_host_count(status.ejected_host_count() + 1);
+    if (status.ejected_host_count() > figures::kNamesShown) continue;
+    Status::EjectedHost& entry = *status.add_ejected_hosts();
+    entry.set_name(host.report->name());
+    entry.set_cause(host.report->ejected_for());
+  }
+}
+
 void NameSlowHosts(const FleetView& view, Status& status) {
   std::vector<const wire::HostReport*> slow;
   for (const FleetView::Host& host : view.hosts) {
@@ -262,6 +273,7 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
     (*status.add_power_caps() = cap).set_lanes(tariff::LanesOf(policy, cap));
   AddProducts(snapshot, view, status);
   NameSlowHosts(view, status);
+  NameEjectedHosts(view, status);
   JudgeHealth(surveys, status);
   return status;
 }

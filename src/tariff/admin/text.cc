@@ -235,7 +235,17 @@ std::string Classes(const Status& status) {
 
 std::string Amount(double number) { return number < 100 ? Figure(number) : Fixed(number, 0); }
 
+void AddEjectedHosts(const Status& status, std::vector<Row>& rows) {
+  std::vector<std::string> ejected;
+  for (const auto& host : status.ejected_hosts())
+    ejected.push_back(absl::StrCat(host.name(), " (", Words(wire::RankerFault_Name(host.cause())), ")"));
+  if (status.ejected_host_count() > ejected.size())
+    ejected.push_back(absl::StrCat("and ", status.ejected_host_count() - ejected.size(), " more"));
+  if (!ejected.empty()) rows.push_back({"Ejected", absl::StrJoin(ejected, ", ")});
+}
+
 void AddOutliersAndMoves(const Status& status, std::vector<Row>& rows) {
+  AddEjectedHosts(status, rows);
   std::vector<std::string> slow;
   for (const auto& host : status.slow_hosts())
     slow.push_back(absl::StrCat(host.name(), " (", Fixed(host.times_slower(), 1), " times)"));

@@ -43,6 +43,8 @@ struct Request : OpenRequest {
   std::optional<float> rank_in_kind;
   // A gateway has refused it, or is struggling with it, so later copies are not counted.
   bool refused = false;
+  // As a refusal said. It fails over as from a hard limit, but is not said to have met one.
+  bool queues_full = false;
   // How many copies were sent before that, and whether a gateway has refused one of them.
   size_t countable_copies = 0;
   bool counted = false;
@@ -403,8 +405,11 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
     request->refused = true;
     if (!request->answered()) *request->held.mutable_refusal() = response.refusal();
     const v1::Refusal& refusal = response.refusal();
-    const bool bounced = refusal.gateway_cut_off() && refusal.reason() == v1::Refusal::OVER_HARD_LIMIT;
-    return dispatcher_.OnRefusal(now, gateway, request->id, refusal.reason(), bounced ? kBounced : kFinally,
+    request->queues_full = request->queues_full || refusal.queues_full();
+    const v1::Refusal::Reason reason =
+        refusal.queues_full() ? v1::Refusal::OVER_HARD_LIMIT : refusal.reason();
+    const bool bounced = refusal.gateway_cut_off() && reason == v1::Refusal::OVER_HARD_LIMIT;
+    return dispatcher_.OnRefusal(now, gateway, request->id, reason, bounced ? kBounced : kFinally,
                                  response.casualties());
   }
   if (dispatcher_.OnAnswer(now, gateway, request->id, response.provisional()) == nullptr) return;
@@ -448,6 +453,8 @@ void CallerRole::Finish(Time now, OpenRequest& open) {
   auto& request = static_cast<Request&>(open);
   if (request.held.outcome_case() == v1::RankResponse::OUTCOME_NOT_SET || request.held.has_refusal()) {
     const bool unexplained = !request.held.has_refusal() && request.reason == v1::Refusal::NO_TIME;
+    if (request.queues_full && request.reason == v1::Refusal::OVER_HARD_LIMIT)
+      request.reason = v1::Refusal::NO_TIME;
     request.held.mutable_refusal()->set_reason(unexplained ? Lacking(now, request) : request.reason);
     const v1::Refusal::Reason reason = request.held.refusal().reason();
     if (request.countable_copies == 0) {

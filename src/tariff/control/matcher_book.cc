@@ -90,8 +90,11 @@ void MatcherBook::ForgetHosts(const std::string& name, Matcher& matcher) {
 void MatcherBook::NoteHosts(const wire::CellReport& report, Matcher& matcher) {
   if (report.all_hosts()) ForgetHosts(report.matcher(), matcher);
   for (const std::string& name : std::exchange(matcher.troubled, {})) {
-    if (const auto host = hosts_.find(name); host != hosts_.end() && host->second.matcher == report.matcher())
+    if (const auto host = hosts_.find(name);
+        host != hosts_.end() && host->second.matcher == report.matcher()) {
       host->second.report.clear_state();
+      host->second.report.clear_ejected_for();
+    }
   }
   for (const wire::HostReport& said : report.hosts()) {
     if (hosts_.size() >= kMostHosts) return;

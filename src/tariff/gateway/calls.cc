@@ -123,6 +123,8 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
   bool shed = false;
   const auto eligible = [&](const Peer& matcher) {
     if (!dispatcher_.MayTry(now, call, matcher)) return false;
+    // A standby would only try the same rankers again.
+    if (call.reason == v1::Refusal::RANKER_BUSY && !matcher.beat.cell().stands_by_for().empty()) return false;
     shed = shed || !Admits(now, call, matcher.region);
     return Admits(now, call, matcher.region);
   };
@@ -258,6 +260,8 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
     const bool starved = reply.short_of_cores() ||
                          (full && starved_cells_.Burden(now, matcher, parts_.mesh.peers())) ||
                          transit > call->deadline / 3 || pressures_.at(matcher.region).Level(now) >= 1;
+    // Full hosts refuse at once. A request that has lost most of its time first has met a stall.
+    if (full && (reply.under_limit() || call->due - now < call->timeout / 3)) call->stalled = true;
     const auto reason =
         starved && (full || stated == v1::Refusal::NO_TIME) ? v1::Refusal::OVERLOADED : stated;
     return dispatcher_.OnRefusal(now, matcher, reply.id(), reason,
@@ -309,7 +313,8 @@ void Calls::Finish(Time now, OpenRequest& request) {
   const bool starved = call.waited > call.deadline / 3 || pressures_.at(map.home()).Level(now) >= 1;
   if (call.reason == v1::Refusal::NO_TIME && starved) call.reason = v1::Refusal::OVERLOADED;
   v1::Refusal& refusal = *message.mutable_response()->mutable_refusal();
-  refusal.set_reason(call.reason);
+  refusal.set_queues_full(call.reason == v1::Refusal::OVER_HARD_LIMIT && call.stalled);
+  refusal.set_reason(refusal.queues_full() ? v1::Refusal::NO_TIME : call.reason);
   refusal.set_region(call.region >= 0 ? snapshot_->policy().regions(call.region).name() : region_);
   refusal.set_gateway_cut_off(map.CutOff());
   if (call.caller.provisional) message.mutable_response()->set_casualties(call.own_casualties);

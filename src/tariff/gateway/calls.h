@@ -24,6 +24,8 @@ struct Inquiry : OpenRequest {
   Duration margin{};
   bool may_bounce = false;
   bool refused_before = false;
+  // A matcher has had no room for it, but for a stall and not for want of allowance.
+  bool stalled = false;
   Addressee caller;
   // 0 if the policy had none of that name when it arrived.
   ProductId product{};

@@ -18,7 +18,7 @@ inline v1::Refusal::Reason RefusalOfRanker(const absl::Status& error) {
 // pool's price rises too.
 //
 // Each busy call adds kStep, and kDrainASecond goes each second. So depth falls until the ranker is busy
-// about twice a second, however many calls it gets.
+// about three times a second, however many calls it gets.
 class BusyRanker {
  public:
   void OnBusy(Time now) {
@@ -30,10 +30,10 @@ class BusyRanker {
   }
 
  private:
-  static constexpr float kStep = 0.05F;
-  static constexpr float kDrainASecond = 0.1F;
-  // A little over the backlog that matchers aim for. More would take depth from the pool's other hosts.
-  static constexpr float kMost = 0.3F;
+  static constexpr float kStep = 0.1F;
+  static constexpr float kDrainASecond = 0.3F;
+  // This raises a price about thirtyfold, and is gone in four seconds.
+  static constexpr float kMost = 1.2F;
 
   Time drained_at_ = kLongAgo;
 };

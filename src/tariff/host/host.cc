@@ -431,7 +431,7 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
   reply.set_provisional(provisional);
   v1::Answer& answer = *reply.mutable_answer();
   reply.set_depth(job.Answer(answer));
-  reply.set_empty(answer.items().empty() && answer.payload().empty());
+  reply.set_empty(answer.items().empty() && answer.payload().empty() && !(answer.quality() > 0));
   job.HandOff(reply);
   ever_warm_ = ever_warm_ || job.costs().any_warm();
   if (!provisional && ever_warm_) NoteWarmth(now, job, reply);

@@ -4,6 +4,7 @@
 #include "tariff/matcher/queue_deadline.h"
 #include "tariff/matcher/trader.h"
 #include "tariff/mesh/requests.h"
+#include "tariff/wire/report.pb.h"
 
 namespace tariff {
 
@@ -57,6 +58,10 @@ struct Order : OpenRequest {
   Time queued_until = kLongAgo;
   // The gateway has been sent a reply of any kind.
   bool replied = false;
+  // The hosts whose rankers have failed it, or gave a reply that was set aside for another host's.
+  std::vector<std::pair<LinkId, wire::RankerFault>> faults;
+  // The last such reply, which stands if no other comes.
+  std::unique_ptr<wire::Reply> doubted;
   // From a handoff on: the first host's final reply, which stands unless the second host betters it.
   std::unique_ptr<wire::Reply> held;
 };

@@ -220,7 +220,8 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
     if (trade || order.attempts.empty()) break;
     const auto eligible = [&](const Peer& host) {
       return dispatcher_.MayTry(now, order, host) &&
-             (doubtful || (host.probed_at == kNever && now >= host.suspect_until));
+             (doubtful ||
+              (host.probed_at == kNever && now >= host.suspect_until && !roster_.IsSuspect(host.link)));
     };
     trade = Trade(now, order, roster_.pools().Only(*product, eligible), *product, affinity);
   }
@@ -363,15 +364,14 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
   dispatcher_.OnHeard(now, host, reply.received(), Duration(reply.transit_us()) + host.round_trip());
   roster_.OnLoad(now, host, reply.received(), reply.load());
   short_of_cores_ = std::lerp(short_of_cores_, reply.load().short_of_cores() ? 1.F : 0.F, 0.05F);
-  if (auto* order =
-          host.hello.resumes() ? static_cast<Order*>(dispatcher_.requests().Find(reply.id())) : nullptr;
-      order != nullptr && order->held) {
+  auto* order = static_cast<Order*>(dispatcher_.requests().Find(reply.id()));
+  if (order != nullptr && order->held && host.hello.resumes())
     return OnSecondReply(now, *order, host, std::move(message));
-  }
+  if (order != nullptr && Doubts(now, *order, host, reply)) return;
   if (reply.has_refusal()) {
     using enum Dispatcher::Refused;
     const v1::Refusal::Reason reason = reply.refusal().reason();
-    if (auto* order = static_cast<Order*>(dispatcher_.requests().Find(reply.id()))) {
+    if (order != nullptr) {
       if (IsRankers(reason)) books_.OnRankerFailure(*order, reply);
       if (std::exchange(order->probe, false)) probes_.Charge(now, BaselineOf(*order), kRefusedProbe, lanes_);
     }
@@ -379,8 +379,9 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
                                  reason == v1::Refusal::OVER_HARD_LIMIT ? kBounced : kFinally,
                                  reply.casualties());
   }
-  auto* order = static_cast<Order*>(dispatcher_.OnAnswer(now, host, reply.id(), reply.provisional()));
-  if (order == nullptr) return;
+  const bool served = FaultOf(reply) == wire::NO_FAULT;
+  if (dispatcher_.OnAnswer(now, host, reply.id(), reply.provisional(), served) == nullptr) return;
+  if (!order->faults.empty()) JudgeFaults(now, *order, host, reply);
   if (order->place) queues_.OnServed(now, order->trade.match.pool, now - order->started);
   order->place.reset();
   if (reply.has_answer() && !reply.provisional()) {
@@ -411,6 +412,12 @@ void Orders::ReturnDeposit(Order& order) {
   if (deposit) shares_.Settle(order.message.work().tenant(), deposit->cost * -1, deposit->baseline * -1);
 }
 
+void Orders::Finish(Time now, OpenRequest& request) {
+  auto& order = static_cast<Order&>(request);
+  if (order.held) return AnswerAsHeld(now, order, v1::Explanation::FAILURE);
+  order.doubted && !order.answered() ? AnswerAsDoubted(now, order) : Refuse(now, order, false);
+}
+
 void Orders::Refuse(Time now, Order& order, bool still_trying) {
   // Rankers that hang fill their hosts' queues and meters too.
   if (order.reason == v1::Refusal::OVER_HARD_LIMIT &&
@@ -434,7 +441,9 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
                          return host != nullptr && host->silent();
                        });
   message.mutable_reply()->mutable_refusal()->set_reason(stopped ? v1::Refusal::NO_HOST : order.reason);
-  const bool stalled = order.reason == v1::Refusal::OVER_HARD_LIMIT && roster_.Stalls(now);
+  const bool full = order.reason == v1::Refusal::OVER_HARD_LIMIT;
+  const bool stalled = full && roster_.Stalls(now);
+  if (full && product != nullptr) message.mutable_reply()->set_under_limit(roster_.UnderLimit(now, *product));
   message.mutable_reply()->set_short_of_cores(short_of_cores_ > 0.5F || stalled);
   message.mutable_reply()->set_transit_us(dispatcher_.lag().count());
   message.mutable_reply()->set_core_wait_us(std::min(core_wait_, dispatcher_.lag()).count());

@@ -84,10 +84,7 @@ class Orders final : private Dispatcher::Hop {
     roster_.Refresh(now, static_cast<Peer&>(peer));
   }
   void Warn(Time now, OpenRequest& request) override { Refuse(now, static_cast<Order&>(request), true); }
-  void Finish(Time now, OpenRequest& request) override {
-    auto& order = static_cast<Order&>(request);
-    order.held ? AnswerAsHeld(now, order, v1::Explanation::FAILURE) : Refuse(now, order, false);
-  }
+  void Finish(Time now, OpenRequest& request) override;
 
   void OnPoolsChanged(Time now);
   std::optional<Trader::Trade> Trade(Time now, const Order& order, std::span<const PoolView> pools,
@@ -112,6 +109,15 @@ class Orders final : private Dispatcher::Hop {
   void ReturnDeposit(Order& order);
   void Refuse(Time now, Order& order, bool still_trying);
   void Forward(Time now, Order& order, wire::Message&& message);
+
+  // order_faults.cc
+  static wire::RankerFault FaultOf(const wire::Reply& reply);
+  // Counts a reply for or against its host. Returns whether it has set it aside, and asked another host.
+  bool Doubts(Time now, Order& order, Peer& host, wire::Reply& reply);
+  // For the reply that is passed on. It tells against the hosts that had a fault, unless it has one too.
+  void JudgeFaults(Time now, Order& order, const Peer& host, const wire::Reply& reply);
+  // The order has been closed.
+  void AnswerAsDoubted(Time now, Order& order);
 
   // order_handoff.cc
   // For a final answer that has a `resume`. False if no second host is worth it, and the answer is to go up.

@@ -13,6 +13,7 @@ constexpr Duration kDebtRepaid = FromMillis(90);
 constexpr Duration kStallsRepeat = FromMillis(1000);
 // Hosts that have lately spent this much of their allowances are at their limit, whether or not they stall.
 constexpr float kNearLimit = 0.8F;
+constexpr Duration kUseLasts = FromMillis(5);
 
 }  // namespace
 
@@ -124,7 +125,7 @@ bool Roster::TrustsRecord(const Member& member) {
 
 bool Roster::Unable(Time now, const Member& member) {
   return member.attendance.Gone(now) || member.attendance.Stopped(now) ||
-         (member.ranker.Lasting(now) && TrustsRecord(member));
+         member.outlier.Cause(now) != wire::NO_FAULT || (member.ranker.Lasting(now) && TrustsRecord(member));
 }
 
 bool Roster::Benched(Time now, const Member& member) const {
@@ -142,7 +143,7 @@ void Roster::Refresh(Time now, Place place) {
   Member& member = At(place);
   HostView& host = View(place);
   if (member.peer != nullptr && member.peer->silent()) member.attendance.OnUnanswered();
-  const bool benched = Benched(now, member);
+  const bool benched = member.outlier.Ejected(now) || Benched(now, member);
   const bool works = member.peer != nullptr && member.permitted && !benched && member.peer->beat.serving() &&
                      !member.peer->Ejected(now);
   const bool usable = works && market_.Serves(member.id);
@@ -180,7 +181,7 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
   const uint64_t spent_us = load.spent_us() - std::min(load.spent_us(), member.spent_us.value_or(UINT64_MAX));
   if (member.own) pools_[pool].spend.Add(spent_us);
   const Compute spent{static_cast<float>(spent_us) * 1e-3F};
-  busy_.Add(now, spent);
+  member.busy.Add(now, spent);
   if (spent_us > 0) member.slowness.OnWork();
   member.spent_us = load.spent_us();
   market_.OnLoad(now, member.id, load, member.own ? spent_us : 0);
@@ -203,6 +204,7 @@ void Roster::Charge(Time now, const Match& match, const Pipeline& pipeline, uint
   const Place place = places_.at(market_.HostOf(match).link);
   At(place).unread.Add(ticket, match.cost, match.baseline_cost);
   baselines_.Add(now, match.baseline_cost);
+  At(place).baselines.Add(now, match.baseline_cost);
   market_.Charge(now, match, pipeline);
   View(place).NoteUnread(now, At(place).unread.size());
 }
@@ -239,17 +241,36 @@ bool Roster::AwaitsAllowance() const {
   return false;
 }
 
-bool Roster::Stalls(Time now) const {
-  int balance = 0;
-  float allowed = 0;
+const Roster::Use& Roster::UseAt(Time now) {
+  if (now < use_.until) return use_;
+  use_.until = now + kUseLasts;
+  use_.spare.assign(views().size(), 0);
+  int stalling = 0;
+  float spare = 0;
   for (const auto& pool : pools_) {
     for (const Member& member : pool.hosts) {
-      if (member.peer == nullptr || !member.permitted || member.attendance.Silent(now)) continue;
-      balance += now < member.peer->timed_out_at + kStallsRepeat ? 1 : -1;
-      allowed += market_.View(member.id).rate;
+      if (member.peer == nullptr || !member.permitted) continue;
+      const HostView& host = market_.View(member.id);
+      const float busy = member.busy.At(now);
+      // A meter shows the start of an overload sooner than the mean does.
+      const bool metered = host.overdrawn && !member.peer->Unsteady(now);
+      use_.spare[market_.PoolOf(member.id)] +=
+          kNearLimit * host.rate - (metered ? host.rate : std::min(busy, member.baselines.At(now)));
+      if (member.attendance.Silent(now)) continue;
+      stalling += now < member.peer->timed_out_at + kStallsRepeat ? 1 : -1;
+      spare += kNearLimit * host.rate - busy;
     }
   }
-  return balance > 0 && busy_.At(now) < kNearLimit * allowed;
+  use_.stalls = stalling > 0 && spare > 0;
+  return use_;
+}
+
+bool Roster::UnderLimit(Time now, const ProductView& product) {
+  const std::vector<float>& by_pool = UseAt(now).spare;
+  float spare = 0;
+  for (const Stock& stock : product.stocks)
+    spare += stock.pool < std::ssize(by_pool) ? by_pool[stock.pool] : 0;
+  return spare > 0;
 }
 
 void Roster::Describe(Time now, Duration period, const Market& market, wire::CellReport& report) {

@@ -11,6 +11,7 @@
 #include "tariff/matcher/busy_lanes.h"
 #include "tariff/matcher/crews.h"
 #include "tariff/matcher/meter_lead.h"
+#include "tariff/matcher/outlier.h"
 #include "tariff/matcher/pool_needs.h"
 #include "tariff/matcher/pools.h"
 #include "tariff/matcher/ranker_record.h"
@@ -79,6 +80,13 @@ class Roster {
   // Its beat or its health has changed.
   void Refresh(Time now, const Peer& peer);
 
+  // roster_outliers.cc
+  // Returns whether the host is a suspect, as outlier.h has it.
+  bool OnFirstReply(Time now, LinkId link, wire::RankerFault fault);
+  bool IsSuspect(LinkId link) const;
+  // Another host has served a request on which this one had that fault.
+  void OnServedElsewhere(Time now, LinkId link, wire::RankerFault fault);
+
   // Null if it has no link.
   Peer* HostAt(Place place) { return At(place).peer; }
   // Counts work against a host from the moment that it is picked.
@@ -99,7 +107,10 @@ class Roster {
   bool AwaitsAllowance() const;
   // Whether most of the hosts that work have timed out of late and come back, as on machines that stall,
   // and that keeps them well below their limit.
-  bool Stalls(Time now) const;
+  bool Stalls(Time now) { return UseAt(now).stalls; }
+  // Whether the hosts that have the product's baseline have lately spent well below their allowances on
+  // baselines.
+  bool UnderLimit(Time now, const ProductView& product);
   // Adds the pools to a report.
   void Describe(Time now, Duration period, const Market& market, wire::CellReport& report);
   // The matcher was stopped in between, so silence that began then says nothing.
@@ -129,7 +140,14 @@ class Roster {
     Attendance attendance;
     Slowness slowness;
     RankerRecord ranker;
+    Outlier outlier;
+    // Its peers' share of faults, which takes a pass over them.
+    float usual_faults = 0;
+    Time usual_until = kLongAgo;
     std::optional<uint64_t> spent_us;
+    // By all work, as the host states it, and by the baselines that it was sent.
+    BusyLanes busy;
+    BusyLanes baselines;
     MeterLead lead;
     UnreadWork unread;
   };
@@ -140,6 +158,24 @@ class Roster {
     RecentSpend spend;
   };
 
+  // The other hosts of a host's pool.
+  struct Peers {
+    int fit = 0;
+    int ejected = 0;
+    // The median share of faults among those that are fit.
+    float usual = 0;
+  };
+
+  // How much of their allowances the hosts use. It takes a pass over them, so it stands for a moment.
+  struct Use {
+    Time until = kLongAgo;
+    bool stalls = false;
+    // By pool: the lanes that baselines lack of taking its hosts near their limit.
+    std::vector<float> spare;
+  };
+
+  const Use& UseAt(Time now);
+  Peers PeersOf(Time now, Place place) const;
   Member& At(Place place) { return pools_[place.first].hosts[place.second]; }
   const Member& At(Place place) const { return pools_[place.first].hosts[place.second]; }
   HostView& View(Place place) { return market_.View(At(place).id); }
@@ -180,9 +216,9 @@ class Roster {
   int expected_ = 0;
   // By any host.
   Time answered_at_ = kLongAgo;
-  // By all work, as the hosts state it, and by the baselines that this matcher has sent.
-  BusyLanes busy_;
+  // By the baselines that this matcher has sent.
   BusyLanes baselines_;
+  Use use_;
 };
 
 }  // namespace tariff

@@ -126,7 +126,7 @@ void Roster::NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, 
   report.set_all_hosts(now >= rolled_at_ + kRollPeriod);
   if (report.all_hosts()) rolled_at_ = now;
   const auto name = [&](const std::string& host, wire::HostReport::State state, const Peer* peer,
-                        float slower = 0) {
+                        float slower = 0, wire::RankerFault ejected_for = wire::NO_FAULT) {
     if (!report.all_hosts() && slower == 0 &&
         (state == wire::HostReport::SERVING || state == wire::HostReport::RESTING))
       return;
@@ -134,6 +134,7 @@ void Roster::NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, 
     entry.set_name(host);
     entry.set_state(state);
     entry.set_slower(slower);
+    if (state == wire::HostReport::UNABLE) entry.set_ejected_for(ejected_for);
     if (peer == nullptr) return;
     entry.set_version(Number(peer->version));
     entry.set_process(peer->hello.token());
@@ -145,7 +146,7 @@ void Roster::NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, 
     for (const Member& member : pools_[index].hosts) {
       if (!member.own) continue;
       name(member.peer->hello.name(), is_ahead(*member.peer) ? wire::HostReport::AHEAD : StateOf(now, member),
-           member.peer, member.slowness.Outlying());
+           member.peer, member.slowness.Outlying(), member.outlier.Cause(now));
       const bool usable = !member.attendance.Silent(now) && !member.drained && !Unable(now, member);
       pool.set_usable_hosts(pool.usable_hosts() + (usable ? 1 : 0));
     }

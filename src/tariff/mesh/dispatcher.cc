@@ -215,10 +215,16 @@ bool Dispatcher::IsBehind(Time now, const Upstream& peer) const {
 
 void Dispatcher::Start(Time now, OpenRequest& request) {
   BudgetOf(request).OnRequest(now, DeadlineOf(request), /*calm=*/lag() < rhythm_.pulse);
+  error_budget_.OnRequest(now, deadline_);
   request.started = now;
   // Otherwise the others' queues would make them late in turn.
   if (review_at_ != kNever && hop_.crowded()) Readmit(now);
   MoveOn(now, request);
+}
+
+bool Dispatcher::AffordsError(const OpenRequest& request) const {
+  const Upstream* erred = request.erred != LinkId{} ? Find(request.erred) : nullptr;
+  return erred == nullptr || error_budget_.Affords(erred->account);
 }
 
 bool Dispatcher::Send(Time now, OpenRequest& request) {
@@ -226,11 +232,15 @@ bool Dispatcher::Send(Time now, OpenRequest& request) {
   const auto spent = std::ranges::count_if(request.attempts, [&](const Attempt& attempt) {
     return attempt.state != State::kBounced && (attempt.timed_out || Find(attempt.link) != nullptr);
   });
-  const bool may_go = std::cmp_less(spent, kMostAttempts) && MayRisk(request);
+  const bool may_go = std::cmp_less(spent, kMostAttempts) && MayRisk(request) && AffordsError(request);
   Upstream* peer = may_go ? hop_.Choose(now, request) : nullptr;
   if (peer == nullptr) return false;
   if (now >= survey_at_) Survey(now);
   if (Attempt* awaited = Awaited(request)) awaited->state = State::kReplaced;
+  if (request.erred != LinkId{}) {
+    request.resent_from = std::exchange(request.erred, {});
+    if (Upstream* erred = Find(request.resent_from)) error_budget_.Spend(erred->account);
+  }
   resends_ += request.attempts.empty() ? 0 : 1;
   ++peer->sent;
   if (kind_ == Peers::kHosts && IsCopy(request)) {
@@ -384,7 +394,16 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   if (!has_way || LeavesLittleTime(now, request) || request.warned) Warn(now, request);
 }
 
-OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional) {
+void Dispatcher::OnServedAfterError(Time now, const OpenRequest& request, const Upstream& peer) {
+  Upstream* erred = Find(request.resent_from);
+  // Where all are busy, a resend that is served only takes another request's place.
+  if (erred == nullptr || now < peer.busy_at + kWindow) return;
+  error_budget_.OnServed(erred->account);
+  // A busy ranker is done at once, so its host would draw what the others have no room for just now.
+  if (kind_ == Peers::kHosts && erred->busy_at >= request.started) OnFailure(now, *erred);
+}
+
+OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional, bool served) {
   OpenRequest* request = requests_.Find(id);
   Attempt* attempt = request != nullptr ? request->On(peer.link) : nullptr;
   if (attempt == nullptr || !attempt->open()) return nullptr;
@@ -396,6 +415,8 @@ OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool pr
   if (!peer.silent()) usual_.Add(now - attempt->at - peer.way());
   peer.suspect_until = kLongAgo;
   peer.CountAnswer(now);
+  if (served) peer.account.errors = 0;
+  if (served && request->resent_from != LinkId{}) OnServedAfterError(now, *request, peer);
   for (Attempt& other : request->attempts) {
     Upstream* failed = other.failed && other.link != peer.link ? Find(other.link) : nullptr;
     if (failed != nullptr) {
@@ -414,6 +435,8 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
   // A ranker's first error since it last answered may be the request's doing, and may last.
   const bool first_error = reason == v1::Refusal::RANKER_FAILED && peer.suspect_until == kLongAgo;
   const bool lost = kind_ == Peers::kHosts && (casualties > 0 || first_error);
+  if (reason == v1::Refusal::RANKER_BUSY) peer.busy_at = now;
+  if (IsRankers(reason) && how != Refused::kStillTrying) ++peer.account.errors;
   if (lost) blame_.OnLoss(now, peer, /*only_erred=*/casualties == 0);
   OpenRequest* request = requests_.Find(id);
   Attempt* attempt = request != nullptr ? request->On(peer.link) : nullptr;
@@ -435,6 +458,7 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
   // A bounce says only that there may be a better way.
   if (attempt->state == State::kEnded && reason != v1::Refusal::REASON_UNSPECIFIED) request->reason = reason;
   if (Awaited(*request) != nullptr) return;
+  if (IsRankers(reason)) request->erred = peer.link;
   // With nowhere else to go, the last tries are spread over the time that is left, in case hosts return.
   if (request->waits && MayPass(reason) && peer.elsewhere >= request->due - now &&
       request->attempts.size() >= kMostAttempts / 2 &&
@@ -445,6 +469,24 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
   if (from_cell) CountCasualties(*request);
   const bool stall = reason == v1::Refusal::NO_HOST || request->casualties() + 1 >= kMostCasualties;
   MoveOn(now, *request, from_cell && stall ? &peer : nullptr);
+}
+
+bool Dispatcher::AskAnother(Time now, OpenRequest& request, Upstream& host, bool provisional) {
+  Attempt* attempt = request.On(host.link);
+  if (request.answered() || attempt == nullptr || attempt->state != State::kAwaited) return false;
+  const Attempt before = *attempt;
+  attempt->state = State::kEnded;
+  attempt->at = now;
+  request.erred = host.link;
+  ++host.account.errors;
+  CountCasualties(request);
+  if (!Send(now, request)) {
+    request.erred = {};
+    *attempt = before;
+    return false;
+  }
+  if (provisional) hop_.Cancel(request, host);
+  return true;
 }
 
 void Dispatcher::OnCasualties(const Upstream& router, uint64_t id, uint32_t casualties) {

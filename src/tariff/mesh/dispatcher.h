@@ -22,8 +22,9 @@ namespace tariff {
 // 3. Resend. A request without an answer goes to another peer when its own has timed out, or as a hedge when
 //    it is later than usual and the last useful moment for another way has come. A host that was that late
 //    is ejected, until a request finds the others crowded.
-// 4. Budget. Those resends are paid from a RetryBudget. Those after a closed or lossy link are free. A
-//    host has only a few copies unread at a time, and the rest wait here, where a cancel costs nothing.
+// 4. Budget. Those resends are paid from a RetryBudget, and those after a ranker's error from an ErrorBudget.
+//    Those after a closed or lossy link are free. A host has only a few copies unread at a time, and the rest
+//    wait here, where a cancel costs nothing.
 // 5. Cancel. The first answer wins, and the other attempts are cancelled.
 // 6. Busy. A refused request goes to another peer. With none left, the node's own sender is told.
 // 7. Blame. A host that has a request, or crashed or hung with it, is its casualty, unless others fail too.
@@ -94,10 +95,13 @@ class Dispatcher {
   }
   void Start(Time now, OpenRequest& request);
   // The request, if this answer is to be passed on: the first, or the winner's final one. The caller closes
-  // it after a final answer.
-  OpenRequest* OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional);
+  // it after a final answer. One that is no better than an earlier peer's has not `served` the request.
+  OpenRequest* OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional, bool served = true);
   void OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::Reason reason, Refused how,
                  uint32_t casualties = 0);
+  // Sends a request that the host has just answered to another host instead, if there is one and the budget
+  // for errors allows. Otherwise nothing changes.
+  bool AskAnother(Time now, OpenRequest& request, Upstream& host, bool provisional);
   // The router states what its copy may have done, and is still waited for.
   void OnCasualties(const Upstream& router, uint64_t id, uint32_t casualties);
   // Counts a request that has its answer, and no open attempt, as sent to a peer that may better it. It is
@@ -171,6 +175,10 @@ class Dispatcher {
   // Whether the host only has much to read, in a cell that still answers.
   bool IsBehind(Time now, const Upstream& peer) const;
   void OnResendTimer(Time now, OpenRequest& request);
+  // Whether the error that the request's next attempt would follow, if any, can be paid for.
+  bool AffordsError(const OpenRequest& request) const;
+  // The request was sent to this peer after another's error.
+  void OnServedAfterError(Time now, const OpenRequest& request, const Upstream& peer);
   void SendTwice(Time now, OpenRequest& request, const Upstream& first);
   // False if there is no way.
   bool Send(Time now, OpenRequest& request);
@@ -198,6 +206,7 @@ class Dispatcher {
   // The numbers of the last few copies that each host was sent.
   absl::flat_hash_map<LinkId, std::deque<uint64_t>> copies_;
   std::array<RetryBudget, 17> budgets_;
+  ErrorBudget error_budget_{kind_ == Peers::kHosts ? ErrorBudget::kOfMatcher : ErrorBudget::kOfOthers};
   Blame blame_{kind_ == Peers::kHosts};
   Duration deadline_ = std::chrono::seconds(1);
   Rhythm rhythm_ = Rhythm::For({});

@@ -111,6 +111,9 @@ struct OpenRequest {
   // The routers that it may have crashed.
   uint32_t deaths = 0;
   Time started;
+  // The peer whose ranker's error the next attempt would follow, and the one that the last attempt did.
+  LinkId erred{};
+  LinkId resent_from{};
   // It is not sent again before this.
   Time held_until = kLongAgo;
   // A region that the next attempt must leave.

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "tariff/mesh/error_budget.h"
 #include "tariff/mesh/link_clock.h"
 #include "tariff/mesh/role.h"
 #include "tariff/mesh/silence.h"
@@ -73,6 +74,9 @@ struct Upstream {
   // Its ranker has failed on a request, and it has answered none since. Either may be at fault. Once
   // another has served that request, this is kNever, and further failures need no proof.
   Time suspect_until = kLongAgo;
+  ErrorBudget::Account account;
+  // When it last said that a ranker was busy.
+  Time busy_at = kLongAgo;
 
   Duration round_trip() const { return clock.round_trip().get(); }
   // To a host and back.

@@ -98,6 +98,7 @@ function notices(status) {
     listed("Staged", Object.entries(status.rollouts).map(describeRollout)) +
     listed("Pinned to", ofProducts(status, (it) => (it.pinned_depth && !it.shadow ? [it.pinned_depth] : []))) +
     listed("Shadow mode serves", ofProducts(status, (it) => (it.pinned_depth && it.shadow ? [it.pinned_depth] : []))) +
+    listed("Ejected", status.ejected_hosts.map((it) => it.name)) +
     listed("Slow hosts", status.slow_hosts.map((it) => it.name)) +
     listed("Drained", status.drained) +
     listed("Disabled", ofProducts(status, (it) => it.disabled)) +

@@ -133,6 +133,7 @@ export interface Status {
   disabled: string[];
   rollouts: Record<string, Rollout>;
   power_caps: PowerCap[];
+  ejected_hosts: { name: string }[];
   slow_hosts: { name: string }[];
   price_floors: { region: string; hardware: string; price: number }[];
 }

@@ -45,3 +45,19 @@ so one dead coordinator and one restart would stop all plans. We kept the store 
 - We let the simulator's first version wait for folders too. That changed which matcher each host first met, and tests of stranded floors with it. Its fleets now begin with that version committed; a daemon's never do.
 - Adding the simulated tiebreaker gave every later machine another seed, and tests with tight limits failed by chance. It now draws its own.
 - Most tests of forks had a majority of coordinators forget everything. With empty folders those now refuse to go on, so the tests give them old folders.
+
+## What a second look found
+
+A check on real processes, by someone who had not written this, and the simulated fault tests found these.
+
+| find | cause | fix |
+| --- | --- | --- |
+| **A lost change.** A fleet grew from one coordinator to three. The store went back to before that, and the first returned with an empty folder. | It took its members from the old version, and so had "heard all" by itself. | An empty folder must hear its own `--peers` too, or a majority of them. |
+| One of two, restarted without `--peers`, removed the other. | Half of the members may ask for a removal, since they are all who stay. | An empty list asks for nothing. |
+| The one control machine returned from a snapshot that lacked only plans, and no restarted host ever served. | Hosts waited for the number that they remembered, and no plan comes while none serves. | They state that number, and a coordinator passes it once their last change is covered. |
+| A cut just after all coordinators restarted stopped a region for 0.6 s, in 4 of 12 seeds. | The coordinator had heard the region, but only its standby, and gave that the whole cap. The third site made this old race likely, since reports reach it last. | While it warms up, it takes no change until it has heard each matcher that has hosts. |
+| A cut took 290 ms where it had taken 130. | The simulated operators had dialled the third site. | They are given only the regions' coordinators. |
+| With most folders full, restarted hosts do not serve. | The next planner stores a version before it knows that its save will fail, and reads wait for that version. | None. Counting the folder's version as saved did not help. `KnownBugOfFullFolders.*` |
+
+Two tests were wrong, and changed. `ShortDeadline.ACellThatReturns*` read the allowance of one host, which its matcher may park; it now asks as much of the region's sum.
+`Rolls.NoneIsBelieved*` starts hosts that must be admitted at once, so they share their region's claim.

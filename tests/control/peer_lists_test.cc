@@ -1,4 +1,6 @@
 // The members change only when a majority of them are given another list.
+#include <gtest/gtest-spi.h>
+
 #include <numeric>
 
 #include "control/small_fleet.h"
@@ -114,6 +116,47 @@ TEST_F(PeerLists, OneWithoutPeersNeitherChangesTheMembersNorAnswersAlone) {
   EXPECT_FALSE(ReleasesWithout({}));
   EXPECT_EQ(store().newest()->version(), before);
   EXPECT_THAT(StatusAt(coordinators_[0]).majority_awaits(), testing::HasSubstr("3 of the fleet's 5"));
+}
+
+TEST_F(PeerLists, NorDoesOneOfTwo) {
+  KeepFirst(3);
+  KeepFirst(2);
+  Reach(0, {});
+  RunFor(5s);
+  EXPECT_EQ(CountMembers(), 2);
+}
+
+TEST_F(PeerLists, AnEmptyFolderDoesNotTrustTheMembersOfAStoreThatHasGoneBack) {
+  for (const size_t count : {3, 2, 1}) KeepFirst(count);
+  const size_t while_alone = store().versions().size();
+  KeepFirst(3);
+  ASSERT_NE(SetBudget(0.5), 0);
+  for (const NodeId node : coordinators_) engine().Kill(node);
+  for (const auto kind : {Kind::kMatcher, Kind::kGateway}) {
+    for (const NodeId node : All(kind)) engine().Kill(node);
+  }
+  store().Rewind(while_alone);
+  ASSERT_EQ(CountMembers(), 1);
+  run_.fleet().folder(coordinators_[0]).saved = nullptr;
+  Restart({coordinators_[0]});
+  EXPECT_FALSE(ReleasesWithout({}));
+  Restart({coordinators_[1], coordinators_[2]});
+  RunFor(10s);
+  EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.5);
+}
+
+// Their next planner stores a version that none can save, and reads then wait for that.
+using KnownBugOfFullFolders = PeerLists;
+TEST_F(KnownBugOfFullFolders, RestartedNodesDoNotServeWhatWasSaved) {
+  RunFor(5s);
+  for (const NodeId node : coordinators_) run_.fleet().folder(node).full = true;
+  for (const Kind kind : {Kind::kCoordinator, Kind::kMatcher, Kind::kHost}) Restart(All(kind));
+  RunFor(10s);
+  const Role& host = *run_.fleet().role(All(Kind::kHost).front());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(host.Serving()), "Serving");
+  for (const NodeId node : coordinators_) run_.fleet().folder(node).full = false;
+  RunFor(10s);
+  EXPECT_TRUE(host.Serving());
 }
 
 TEST_F(PeerLists, HalfOfAnEvenNumberIsNoMajority) {

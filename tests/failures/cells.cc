@@ -1,7 +1,7 @@
 #include "failures/cells.h"
 
-#include <map>
-#include <set>
+#include "failures/claims.h"
+
 #include <utility>
 
 namespace tariff::lab {
@@ -18,31 +18,20 @@ bool Lists(const wire::Policy& policy, const std::string& host) {
   return false;
 }
 
-// A host that is added gets its region's claim, so that it serves when its test starts it and not 5 s later.
-// `Handover.*` tests that wait.
-void ShareClaim(const std::set<std::shared_ptr<VersionMemory>>& region, VersionMemory& own) {
-  const uint64_t fleet = CoordinatorConfig().new_fleet;
-  if (own.Load(fleet).version != Version{}) return;
-  for (const auto& other : region) own.Store(fleet, {.claim = other->Load(fleet).claim});
-}
-
 sim::Options Deploying(const PolicyEdit& first, const std::shared_ptr<wire::Policy>& deployed) {
   sim::Options options = WithFirstPolicy([=](wire::Policy& policy) {
     if (first) first(policy);
     *deployed = policy;
   });
   options.parts.needs_cells = true;
-  const auto memories = std::make_shared<std::map<std::string, std::set<std::shared_ptr<VersionMemory>>>>();
   options.parts.host = [=](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
                            Ledger* ledger) {
-    (*memories)[config.region].insert(config.last_version);
-    ShareClaim((*memories)[config.region], *config.last_version);
     // The simulator starts every process, so this one is told of no other.
     if (!Lists(*deployed, HostName(config.region, config.hardware, config.number)))
       config.matchers = config.coordinators = {};
     return MakeHost(std::move(config), network, ranker, lanes, ledger);
   };
-  return options;
+  return SharingClaims(std::move(options));
 }
 
 }  // namespace

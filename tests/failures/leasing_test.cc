@@ -1,6 +1,7 @@
 // The planner's side of leased budgets: takeovers, silent regions, and stores that go back in time.
 #include <gtest/gtest-spi.h>
 
+#include "failures/claims.h"
 #include "failures/reshaping.h"
 #include "tariff/policy/succession.h"
 
@@ -187,7 +188,8 @@ TEST(Rolls, HostsAreAdmittedSoonAfterThePlannersRegionIsLost) {
 // coordinator is on either side.
 TEST(Rolls, NoneIsBelievedFromACoordinatorThatTheMajorityHasLeftBehind) {
   for (const auto& [matcher, with_third] : {std::pair(0, true), {1, true}, {0, false}, {1, false}}) {
-    Reshaping trial(Script(16s, "regions.east = { hosts = { gen2 = 8 }, rate = 300, budget = 0.4 }"));
+    Reshaping trial(Script(16s, "regions.east = { hosts = { gen2 = 8 }, rate = 300, budget = 0.4 }"),
+                    SharingClaims());
     const Layout& layout = trial.run().fleet().layout();
     std::set<sim::MachineId> island;
     for (const int host : {0, 1, 2, 3}) island.insert(trial.Find(Kind::kHost, host));

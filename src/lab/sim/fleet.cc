@@ -95,8 +95,13 @@ MachineSpec Fleet::SpecOf(const Node& node) {
       return process(Kind::kHost, &Fleet::BootHost);
     case Node::Kind::kOperators:
       return {.credential = {Kind::kOperator, node.name}, .noisy = false, .boot = [this](Machine& machine) {
-                return std::make_shared<Operators>(machine.network(),
-                                                   layout_.Addresses(layout_.Find(Node::Kind::kCoordinator)));
+                // Operators are given the regions' coordinators. The tiebreaker is far from all that they
+                // change.
+                std::vector<NodeId> asked = layout_.Find(Node::Kind::kCoordinator);
+                std::erase_if(asked, [this](NodeId one) {
+                  return layout_.nodes[one].region == scenario_.tiebreaker_site();
+                });
+                return std::make_shared<Operators>(machine.network(), layout_.Addresses(asked));
               }};
     default:
       return {};

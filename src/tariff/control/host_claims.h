@@ -14,7 +14,8 @@ inline std::set<std::string> RegionsThatWantClaims(Time now, const Snapshot& ver
   std::set<std::string> regions;
   for (const wire::CellReport* report : reports.Matchers(now)) {
     const uint64_t last = claims.contains(report->region()) ? claims.at(report->region()) : 1;
-    if (report->claim_above() >= last && version.FindRegion(report->region()))
+    if (report->claim_above() >= last && report->claim_above() <= report->version() &&
+        version.FindRegion(report->region()))
       regions.insert(report->region());
   }
   return regions;

@@ -26,6 +26,11 @@ std::optional<Members::Names> Members::Listed() const {
   return std::ranges::all_of(mesh_.self().peers(), has_answered) ? std::optional(Answered()) : std::nullopt;
 }
 
+size_t Members::CountListed() const {
+  const auto is_silent = [&](const std::string& address) { return !by_address_.contains(address); };
+  return Answered().size() + std::ranges::count_if(mesh_.self().peers(), is_silent);
+}
+
 Members::Names Members::Current() const {
   return AreNamed() ? NamedIn(mesh_.snapshot()->state()) : Answered();
 }
@@ -37,7 +42,8 @@ size_t Members::size() const {
 }
 
 void Members::FillBeat(wire::Beat& beat) const {
-  if (!AreNamed()) return;
+  // A forgotten list must not ask for all others to leave.
+  if (!AreNamed() || mesh_.self().peers().empty()) return;
   for (const auto& [address, met] : by_address_) {
     if (!named().contains(met.name)) beat.add_joining_members(met.name);
   }

@@ -25,6 +25,8 @@ class Members {
   void OnMet(const Peer& peer);
   // The coordinator and those at its addresses, once all of those have answered.
   std::optional<Names> Listed() const;
+  // How many those are at most, until then.
+  size_t CountListed() const;
   // Those of the version. If that names none, the list stands in for them, as far as it has answered.
   Names Current() const;
   bool Has(const std::string& name) const { return !AreNamed() || named().contains(name); }

@@ -163,10 +163,13 @@ void Quorum::NoteHeard(Time now, const Peer& colleague) {
 void Quorum::EndBlank() { blank_ = blank_ && !(mesh_.snapshot() && HasHeardAll()); }
 
 bool Quorum::HasHeardAll() const {
-  const Members::Names all = members_.Current();
-  return all.size() == members_.size() && std::ranges::all_of(all, [&](const auto& member) {
-           return member.first == name() || heard_.contains(member.first);
-         });
+  const auto is_heard = [&](const auto& member) {
+    return member.first == name() || heard_.contains(member.first);
+  };
+  // A store that has gone back may name the members of long ago, so its own list counts too.
+  const std::optional<Members::Names> listed = members_.Listed();
+  return listed && std::ranges::all_of(*listed, is_heard) &&
+         std::ranges::all_of(members_.Current(), is_heard);
 }
 
 // A colleague's number may be of another history. Its last change must be one of this coordinator's, and no
@@ -299,10 +302,12 @@ void Quorum::FinishPoll(Time now) {
   if (caught_up()) answered.insert(name());
   if (!mesh_.snapshot() || mesh_.version() < found_ || !IsMajority(answered)) return;
   current_at_ = began_at_;
+  // As in HasHeardAll, the version's members are not enough for one whose folder was empty.
+  const bool ends_blank = answered.size() > members_.CountListed() / 2;
   for (const auto& [link, request] : served_) {
     if (link == LinkId{}) {
-      polled_ = true;
-      blank_ = false;
+      blank_ = blank_ && !ends_blank;
+      polled_ = !blank_;
     } else {
       Answer(link, request, *mesh_.snapshot());
     }

@@ -91,6 +91,9 @@ void CatchingUp::FillBeat(Time now, const Peer& matcher, wire::Beat& beat) {
   beat.set_wants_claim(caught_up && !has_claim_ && (!contacts_.empty() || last_claim_ != Version{}));
   // A matcher then answers whether its version has that change, and tells the coordinators if not.
   if (!caught_up && remembered_ && remembered_->tip.change() != 0) *beat.mutable_tip() = remembered_->tip;
+  // If only plans were lost, the coordinators just pass this number.
+  if (!caught_up && remembered_ && host_.version() < remembered_->version && HasRememberedChange())
+    beat.mutable_tip()->set_version(Number(remembered_->version));
   // Files that nobody writes are cleared away, and no version comes while no coordinator runs.
   if (caught_up && now > remembered_at_ + budget::kFloorTerm / 2) Remember(now);
 }

@@ -509,9 +509,8 @@ void Matcher::SendReport(Time now, Duration unless_within) {
   roster_.NameHosts(
       now, [&](const Peer& host) { return hosts_ahead_.Has(host, *snapshot()); }, report);
   for (const Peer* host : peers()) {
-    if (host->Is(wire::Hello::HOST) && host->beat.wants_claim() &&
-        host->beat.first_version() <= report.version())
-      report.set_claim_above(std::max(report.claim_above(), host->beat.first_version()));
+    if (host->Is(wire::Hello::HOST))
+      report.set_claim_above(std::max(report.claim_above(), NumberToPass(*host, *snapshot())));
   }
   // One that takes none of its versions cannot join its roster.
   for (const Peer* host : peers()) {

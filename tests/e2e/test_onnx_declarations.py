@@ -188,6 +188,30 @@ def reads_one_history(*names):
     return model(nodes, [real("x", "n"), real("seen", *names)], [real("y", "n")], zero=[0])
 
 
+def sorts(*outputs):
+    nodes = [node("Shape", ["x"], ["count"]), node("TopK", ["x", "count"], ["best", "places"])]
+    ports = {"best": real("best", "n"), "places": ("places", T.INT64, ["n"])}
+    return model(nodes, [real("x", "n")], [ports[it] for it in outputs])
+
+
+def standardizes():
+    """Each price over 500, times the list's mean of that."""
+    nodes = [node("Sub", ["x", "usual"], ["more"]), node("Div", ["more", "usual"], ["own"]),
+             node("ReduceMean", ["own"], ["mean"]), node("Mul", ["own", "mean"], ["y"])]
+    return model(nodes, [real("x", "n")], [real("y", "n")], usual=np.float32(500))
+
+
+def adds_the_marked(mark):
+    """Each x plus the sum of those whose mask is `mark`, in a list of 5,000."""
+    nodes = [node("Equal", ["mask", "mark"], ["marked"]), node("Where", ["marked", "x", "zero"], ["kept"]),
+             node("ReduceSum", ["kept"], ["sum"]), node("Add", ["x", "sum"], ["y"])]
+    ports = [real("x", 5000), ("mask", T.BOOL, [5000])], [real("y", 5000)]
+    return model(nodes, *ports, mark=np.bool_(mark), zero=np.float32(0))
+
+
+MASKED = 'inputs.mask = "$mask"\nlistwise = true', dict.fromkeys(["x", "mask", "output"], ["n"])
+
+
 def mistake(built, cause, keys="", **shapes):
     return pytest.param(built, dims(built, **shapes) + keys, cause, id=cause)
 
@@ -226,9 +250,30 @@ CHANNELS = history_with_its_features_first().model
     mistake(nine_inputs().model, 'has "items" where the model has "length"', "listwise = true",
             seen=["n"], weight=["n"]),
     mistake(JOINED, "a row of an input for each item"),
+    mistake(standardizes(), "score depends on the other items", "listwise = false"),
+    mistake(adds_the_marked(False), "only where $mask marks them as padding", MASKED[0], **MASKED[1]),
 ])
 def test_a_wrong_declaration_is_refused(shop, built, keys, cause):
     assert cause in refusal_of(shop, built, keys)
+
+
+@pytest.mark.parametrize("keys", ["", "listwise = true", "listwise = false"])
+@pytest.mark.parametrize("outputs, cause", [(["best", "places"], "stay in place"), (["places"], "argsort")])
+def test_a_model_that_sorts_its_own_list_is_refused(shop, outputs, cause, keys):
+    assert cause in refusal_of(shop, sorts(*outputs), keys)
+
+
+@pytest.mark.parametrize("weight", [0, 1e-4, 1])
+def test_scores_that_fall_with_the_place_are_not_taken_for_sorted(switch, weight):
+    nodes = [node("Sub", ["x", "x"], ["zeros"]), node("Exp", ["zeros"], ["ones"]),
+             node("CumSum", ["ones", "axis"], ["place"]), node("Mul", ["x", "weight"], ["own"]),
+             node("Sub", ["own", "place"], ["y"])]
+    built = model(nodes, [real("x", "n")], [real("y", "n")], axis=0, weight=np.float32(weight))
+    assert switch(built).scores([7, 8], x=[1, 5]) == approx({7: weight - 1, 8: 5 * weight - 2})
+
+
+def test_a_mask_is_one_for_an_item(declare):
+    assert declare(adds_the_marked(True), MASKED[0], **MASKED[1]).scores([7, 8], x=[1, 5]) == {7: 7, 8: 11}
 
 
 def test_twice_the_values_an_item_are_an_error(declare):

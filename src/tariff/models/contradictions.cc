@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "absl/strings/match.h"
 #include "tariff/models/invalid.h"
@@ -26,6 +27,8 @@ constexpr int kDraws = 12;
 // The first few ids are often padding. A server gets none above 1, since one outside a table can end it.
 constexpr int kIdsOfFiles = 8;
 constexpr int kIdsOfServers = 2;
+// To a model that standardizes raw features itself, such as prices, all values below 1 are nearly alike.
+constexpr float kRawScale = 1000;
 
 constexpr const char* kIfRight =
     ". If the dims are right, write the other open dimension's size as a number, which is 1 for a batch";
@@ -55,10 +58,8 @@ absl::StatusOr<Scores> Vary(const Mapping& mapping, MadeUp& items) {
 
 int ItemsOf(const Mapping& mapping) { return std::min(mapping.run_items().value_or(kItems), kItems); }
 
-// Whether items plainly score otherwise alone than together. False proves nothing.
-absl::StatusOr<bool> ItemsInteract(const Mapping& mapping) {
-  MadeUp items(mapping, ItemsOf(mapping));
-  const absl::StatusOr<Scores> together = Vary(mapping, items);
+absl::StatusOr<bool> DifferAlone(const Mapping& mapping, const MadeUp& items,
+                                 const absl::StatusOr<Scores>& together) {
   if (!together.ok()) return together.status();
   Scores alone;
   for (int item = 0; item < std::ssize(*together); ++item) {
@@ -75,6 +76,49 @@ absl::StatusOr<bool> ItemsInteract(const Mapping& mapping) {
   const Exact rounding = mapping.spec().server.empty() ? kRoundingOfFiles : kRoundingOfServers;
   return Distance(*together, alone) > kOfRange * (most - least) + kTimesNoise * Distance(*together, *again) +
                                           rounding * std::max(-least, most);
+}
+
+// Whether items plainly score otherwise alone than together. False proves nothing.
+absl::StatusOr<bool> ItemsInteract(const Mapping& mapping, bool as_padding = false) {
+  MadeUp items(mapping, ItemsOf(mapping));
+  if (as_padding && !items.MarkAsPadding()) return false;
+  absl::StatusOr<bool> differ = DifferAlone(mapping, items, Vary(mapping, items));
+  // A server may take a real number for an id.
+  if (differ.value_or(true) || !mapping.spec().server.empty()) return differ;
+  items.Magnify(kRawScale);
+  return DifferAlone(mapping, items, items.Score()).value_or(false);
+}
+
+// A model that sorts its own list has an output of the right shape, whose rows are no longer its items'.
+absl::Status CheckOrderOfScores(const Mapping& mapping, bool interact) {
+  constexpr const char* kExport = ". Export it with a score for each item, in the order of its input";
+  MadeUp items(mapping, ItemsOf(mapping));
+  const absl::StatusOr<Scores> forwards = Vary(mapping, items);
+  if (!forwards.ok()) return absl::OkStatus();
+  std::vector<int> places(forwards->size());
+  std::iota(places.rbegin(), places.rend(), 0);
+  if (interact && places.size() == kItems &&
+      std::ranges::is_permutation(*forwards, Scores(places.begin(), places.end())))
+    return Invalid("its output holds places in the list, as an argsort's does, and no scores", kExport);
+  const absl::StatusOr<Scores> backwards = items.Score(places);
+  // Scores that go by the place alone also stay, but other items would not move them.
+  for (size_t input = 0; input < mapping.inputs().size(); ++input) {
+    if (mapping.inputs()[input].per_item) items.Redraw(input, 0);
+  }
+  const absl::StatusOr<Scores> of_others = items.Score();
+  if (!backwards.ok() || !of_others.ok()) return absl::OkStatus();
+  const auto [less, more] = std::ranges::minmax(
+      {Distance(*forwards, Scores(forwards->rbegin(), forwards->rend())), Distance(*forwards, *of_others)});
+  if (less <= kOfRange * more || Distance(*forwards, *backwards) >= kOfRange * less) return absl::OkStatus();
+  return Invalid("its scores stay in place when the items change places, as after a sort or a top k",
+                 kExport);
+}
+
+// For a model whose items do not interact as declared. PyTorch's masks are true for padding.
+absl::Status CheckSenseOfMask(const Mapping& mapping) {
+  if (!ItemsInteract(mapping, /*as_padding=*/true).value_or(false)) return absl::OkStatus();
+  return Invalid("its items affect each other's scores only where $mask marks them as padding. ",
+                 "$mask is 1 for an item, so the model must invert it for a key_padding_mask");
 }
 
 // Whether the entries after the first of the input's list move any score. Nothing if a run fails.
@@ -193,6 +237,7 @@ absl::Status CheckAgainstRuns(const Mapping& mapping, const std::shared_ptr<Mode
   if (DidNotRun(interact.status()) || absl::IsFailedPrecondition(interact.status())) return interact.status();
   // The model may reject these values, and no others.
   if (!interact.ok()) return absl::OkStatus();
+  if (absl::Status order = CheckOrderOfScores(mapping, *interact); !order.ok()) return order;
   const std::optional<bool> listwise = mapping.spec().listwise;
   // A history that is declared as the items' looks the same, and would be repeated for each.
   const bool several = std::ranges::count_if(mapping.inputs(), &Input::per_item) > 1;
@@ -203,8 +248,10 @@ absl::Status CheckAgainstRuns(const Mapping& mapping, const std::shared_ptr<Mode
                 : "State",
         " listwise = true, also for a model that is only quantized dynamically");
   }
-  if (absl::Status axis = *interact ? absl::OkStatus() : CheckAxisOfItems(mapping, model); !axis.ok())
-    return axis;
+  if (!*interact) {
+    if (absl::Status axis = CheckAxisOfItems(mapping, model); !axis.ok()) return axis;
+    if (absl::Status mask = CheckSenseOfMask(mapping); !mask.ok()) return mask;
+  }
   return CheckAxisOfLists(mapping, model);
 }
 

@@ -81,6 +81,19 @@ void MadeUp::Redraw(size_t input, int64_t first_entry) {
   draw(*values_[input].mutable_ints(), declared.port.type == Element::kBool ? std::min(limit_, 2) : limit_);
 }
 
+void MadeUp::Magnify(float factor) {
+  for (v1::Values& values : values_) {
+    for (float& value : *values.mutable_floats()) value *= factor;
+  }
+}
+
+bool MadeUp::MarkAsPadding() {
+  for (size_t index = 0; index < values_.size(); ++index) {
+    if (IsMask(mapping_.inputs()[index])) std::ranges::fill(*values_[index].mutable_ints(), 0);
+  }
+  return std::ranges::any_of(mapping_.inputs(), IsMask);
+}
+
 void MadeUp::Empty(size_t input) {
   values_[input].Clear();
   feed_.widths[input] = feed_.columns[input].front().width = 0;

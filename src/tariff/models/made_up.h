@@ -24,6 +24,10 @@ class MadeUp {
   void VaryWholeNumbers(int limit);
   // Draws the input's lists anew from that entry on, unless it has a sample.
   void Redraw(size_t input, int64_t first_entry);
+  // Multiplies the real numbers, which are below 1 at first, other than a sample's.
+  void Magnify(float factor);
+  // Gives each item the `$mask` of padding. False if the model takes no mask.
+  bool MarkAsPadding();
   // For an input with a dimension of any size.
   void Empty(size_t input);
 

@@ -40,9 +40,40 @@ The 19 are of eight files in which the TorchScript exporter had fixed a transfor
 - **Adding 1 to a list's ends would show whether a model reads it.** A maximum ignored that, and a right declaration was refused. The check now draws the later entries anew, twelve times.
 - **Any change of keys should end the earlier version.** A new input needs new `dims`, so that would have failed each caller who does not send it yet.
 
+## An independent check
+
+A second, model-run check exported 34 other PyTorch rankers, which gave 67 files. It served them under 269 manifests: right, empty and mistaken. Each got 36 requests from eight callers at once.
+Twenty manifests ranked wrongly, and five still do. No manifest that had been exact is now refused.
+
+| model | manifests | what the load now does |
+| --- | --- | --- |
+| It ends in a `sort`, and so came back in the order sent, even with no key. | 6 | reverses the made-up items, and refuses scores that stay in place. Scores by place alone stay too, so other items must move them |
+| It ends in an `argsort`. | 4 | refuses an output that is a permutation of the places |
+| `$mask` is its `key_padding_mask`, which is true for padding. | 4 | refuses it if its items interact only when they are marked as padding |
+| It standardizes prices itself, which hid a false `listwise = false`. | 1 | tries a file's values at 1,000 times their size as well |
+| Its history is declared as `items`. | 3 | nothing |
+| It compares the items of a fixed list, and has no mask. | 2 | nothing. A model that was trained on such padding has the same graph |
+
+That check also read the tests that the declarations changed:
+
+| test | verdict |
+| --- | --- |
+| `NoRequestWaitsForTrialsOfWhatTheNamesSettle` | Its subject is gone. `AFirstRequestWaitsForNoTrials` demands exactly one run. |
+| Four `KnownBugOfLayouts`, and three known bugs of `test_onnx.py` | Stricter: they are plain tests with exact results. |
+| `TestAModelThatTakesNoMadeUpItems` | Loading cold is gone. Each demands the refusal, and then the same scores with a `sample`. |
+| Layouts that now get `dims`, and refusals with new words | As strict: the same scores and the same exits. |
+| `share_of_list` with no key, which was refused | Its subject is gone, since a list now runs whole. `listwise = false` is refused in its place. |
+| `NorIsNoiseThatComesWithTheSizeOfABatch` | Narrower: it now has a server's tolerance. Files have only `test_a_model_that_adds_noise*`, whose noise does not go by the size. |
+| `test_external_data_can_be_overwritten*` | Data that changes in place is now refused on purpose, and the test demands that it never serves. |
+| `NoPassingFaultOfAServerDecidesALayout` | Its subject is gone: it can fail only if a trial edits the declaration. |
+| `test_a_model_of_lists_gets_them_whole_though_it_has_a_sample` | Weaker: it had lost its `sample`, which is back. |
+| `test_gets_a_context_for_each_row_that_needs_one` | Narrower: a right open `"width"` is refused as a swap, so it states 1, as the error advises. |
+
 ## What no check catches
 
 - A history that is declared as `items` under `listwise = true`, in a file with other names. A request with one entry is then ranked wrongly, and longer ones are errors.
 - Swapped `items` and `batch`, or a false `listwise = false`, where made-up values show no effect of the list.
+- Padding that no `$mask` marks, in a listwise model of a fixed length.
+- A model that sorts its output, if its items have a `sample` and so are all alike.
 - A wrong `column`, or features in the wrong order.
-- A host that starts in the middle of a copy over the same names of external data.
+- A host that starts in the middle of a copy over the same names of external data. It then refuses the rest of the copy, and serves the mix until it restarts.

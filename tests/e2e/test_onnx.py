@@ -420,7 +420,7 @@ def plus_the_mean(batch, *columns):
 
 @pytest.mark.parametrize("batch, keys", [("b", "listwise = true"), (1, "")])
 def test_a_model_of_lists_gets_them_whole_though_it_has_a_sample(declare, batch, keys):
-    fleet = declare(plus_the_mean(batch), keys)
+    fleet = declare(plus_the_mean(batch), f"sample.x = 1\n{keys}")
     assert fleet.scores(IDS, {"user": [0]}, x=IDS) == {7: 15, 8: 16, 9: 17}
 
 

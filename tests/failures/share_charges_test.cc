@@ -1,5 +1,5 @@
 // A tenant is charged the lane time that it took, however its requests end.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "absl/strings/str_format.h"
 #include "failures/trial.h"
@@ -95,10 +95,10 @@ double PartOfAValuableTenant(double depth_ms) {
   return static_cast<double>(deep) * depth_ms / (10'000 * 3 * 0.9);
 }
 
-// Such lanes never fill, so the others seem to want no more.
-TEST(KnownBug, ATenantPassesItsShareWhereADepthTakesMuchOfTheDeadline) {
+// Such lanes never fill, so what the others take says little of what they want.
+TEST(Shares, HoldWhereADepthTakesMuchOfTheDeadline) {
   EXPECT_LT(PartOfAValuableTenant(30), 0.25);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(PartOfAValuableTenant(110), 0.25), "PartOfAValuableTenant");
+  EXPECT_LT(PartOfAValuableTenant(110), 0.25);
 }
 
 }  // namespace

@@ -22,6 +22,8 @@ struct Traffic {
   // The lanes that the others want, and their seat.
   float others = kLanes;
   int others_seat = 0;
+  // The lanes that they would take besides, at no price.
+  float unmet = 0;
   // All requests change seats this often.
   int switch_ms = INT32_MAX;
   // A survey finds only these lanes at the start of the count.
@@ -62,6 +64,7 @@ Served Serve(const Traffic& traffic) {
     const int turn = (ms + 2100) / traffic.switch_ms % 2;
     seats[traffic.others_seat ^ turn].Judge(now, "", 1);
     seats[traffic.others_seat ^ turn].Charge("", {traffic.others}, {traffic.others / kLanes});
+    seats[traffic.others_seat ^ turn].OnUnmet("", {traffic.unmet});
     if (random.Uniform() >= traffic.requests_a_second / 1000) continue;
     TenantShares& shares = seats[(random.Uniform() < traffic.on_standby ? 1 : 0) ^ turn];
     const TenantShares::Verdict verdict = shares.Judge(now, tenant, static_cast<float>(random.Uniform()));
@@ -125,6 +128,14 @@ TEST(TenantShares, WhatTheOthersLeaveIsFreeThroughWhicheverMatcherTheyCome) {
     EXPECT_EQ(served.refused, 0);
     EXPECT_NEAR(served.lanes, 0.8 * kLanes - 0.7, 0.1);
   }
+}
+
+TEST(TenantShares, WhatTheOthersWouldBuyAtNoPriceIsLentOnlyToBaselines) {
+  EXPECT_NEAR(Serve({.others = 0.7F, .unmet = 1}).lanes, 0.8 * kLanes - 1.7, 0.1);
+  EXPECT_NEAR(Serve({.others = 0.7F, .unmet = 9}).lanes, 0.2 * kLanes, 0.1);
+  const Served flood = Serve({.requests_a_second = 900, .others = 0.7F, .unmet = 9});
+  EXPECT_EQ(flood.refused, 0);
+  EXPECT_NEAR(flood.lanes, 1.8, 0.1);
 }
 
 TEST(TenantShares, AChangeOfMatchersRefusesNothingWithinTheShare) {

@@ -29,6 +29,18 @@ bool HasOtherHost(std::span<const PoolView> pools, const ProductView& product) {
   return false;
 }
 
+// What the request's best depth in its pool would take beyond its match.
+Compute UnmetBy(const Match& match, const ProductView& product, const wire::Work& work) {
+  const Stock& stock = *product.On(match.pool);
+  int best = kBaseline;
+  for (int depth = 1; depth < work.gain_size(); ++depth) {
+    if (Has(stock.depths, depth) && work.gain(depth) > work.gain(best)) best = depth;
+  }
+  std::array<Compute, kMaxDepths> costs{};
+  stock.Costs(product.catalog(), work, costs);
+  return std::max(costs[best] - costs[match.depth], Compute{});
+}
+
 Probes::Figure BaselineOf(const Order& order) {
   return {Probes::SourceOf(order.message.work()), Probes::kWholeBaseline};
 }
@@ -256,6 +268,8 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   wire::Work& work = *order.message.mutable_work();
   work.set_may_bounce(!queues_.Crowded(product) && HasOtherHost(roster_.views(), product) &&
                       Dispatcher::MayBounce(order));
+  if (!work.tenant().empty() && order.attempts.empty() && !work.baseline_only())
+    shares_.OnUnmet(work.tenant(), UnmetBy(match, product, work));
   Deliver(now, order, host);
   // Another cell may be able to serve it for certain.
   if (order.long_shot && !std::exchange(order.warned, true)) Warn(now, order);

@@ -69,9 +69,14 @@ void TenantShares::Survey(Time now, const Snapshot& snapshot, float lanes, bool 
         crowded ? 0 : (1 - kIdleShare) * lanes - others - Stated(partners.others_lanes(), tenant);
     // Alone, it needs no limit but the cell's own.
     const bool alone = own.requests == all.requests && partners.all() - there < kNoRequests;
-    const float whole = alone ? 2 * lanes : std::max(static_cast<float>(share) * lanes, left);
+    const auto with = [&](float lent) {
+      return alone ? 2 * lanes : std::max(static_cast<float>(share) * lanes, lent);
+    };
+    const float whole = with(left);
     // A matcher that has had none of its requests of late must be ready for all of them.
-    account.SetLanes(alone || here < kNoRequests ? whole : whole * here / (here + there), deadline);
+    const float part = alone || here < kNoRequests ? 1 : here / (here + there);
+    account.lanes = whole * part;
+    account.SetDepthLanes(with(left - (all.unmet - own.unmet).amount / period_ms) * part, deadline);
     account.baseline_unit = {whole * Millis(std::max(kDeadlinesOfDebt * deadline, kLeastBaselineDebt))};
   }
 }
@@ -83,9 +88,10 @@ TenantShares::Verdict TenantShares::Judge(Time now, const std::string& tenant, f
   const auto found = tenant.empty() ? accounts_.end() : accounts_.find(tenant);
   if (found == accounts_.end()) return Verdict::kAnyDepth;
   Account& account = found->second;
-  const Compute paid{account.lanes * Millis(now - std::exchange(account.paid_at, now))};
+  const Compute elapsed{Millis(now - std::exchange(account.paid_at, now))};
+  const Compute paid = elapsed * account.lanes;
   ++account.use.requests;
-  account.debt = std::max(account.debt - paid / account.most_debt, 0.F);
+  account.debt = std::max(account.debt - elapsed * account.depth_lanes / account.most_debt, 0.F);
   const Compute unused = std::max(paid - account.BaselineUnit() * account.baseline_debt, Compute{});
   account.stalls = std::max(account.stalls - unused, Compute{});
   account.baseline_debt = std::max(account.baseline_debt - paid / account.BaselineUnit(), 0.F);
@@ -105,6 +111,11 @@ void TenantShares::Charge(const std::string& tenant, Compute cost, Compute basel
   account.Owe(cost, baseline);
 }
 
+void TenantShares::OnUnmet(const std::string& tenant, Compute more) {
+  use_.unmet += more;
+  if (const auto found = accounts_.find(tenant); found != accounts_.end()) found->second.use.unmet += more;
+}
+
 void TenantShares::Settle(const std::string& tenant, Compute more, Compute more_baseline) {
   use_.spent += more;
   const auto found = tenant.empty() ? accounts_.end() : accounts_.find(tenant);
@@ -116,9 +127,9 @@ void TenantShares::Settle(const std::string& tenant, Compute more, Compute more_
   account.Owe(more, more_baseline, stalled ? std::clamp(room, Compute{}, more_baseline) : Compute{});
 }
 
-void TenantShares::Account::SetLanes(float now_lanes, Duration deadline) {
-  lanes = now_lanes;
-  const Compute before = std::exchange(most_debt, {lanes * Millis(kDeadlinesOfDebt * deadline) + 1});
+void TenantShares::Account::SetDepthLanes(float now_lanes, Duration deadline) {
+  depth_lanes = now_lanes;
+  const Compute before = std::exchange(most_debt, {depth_lanes * Millis(kDeadlinesOfDebt * deadline) + 1});
   // Up to 1 the debt is a level, which stays. The rest is lane time, however slowly it was being paid.
   if (debt > 1) debt = 1 + (debt - 1) * (before / most_debt);
 }

@@ -12,7 +12,8 @@ namespace tariff {
 // Holds each tenant, a caller or surface with a share in the policy, to that share of a cell's lane time
 // while others want the rest. What it takes beyond that is a debt. As the debt grows, its requests lose their
 // depth. As that of its baselines alone grows, they are refused. Both go in rising order of its own values,
-// so overstating them gains it nothing.
+// so overstating them gains it nothing. Its baselines may borrow the lane time that the others leave, and its
+// depth only what they would leave at no price: otherwise it could outbid them, and they would seem content.
 class TenantShares {
  public:
   enum class Verdict { kAnyDepth, kBaselineOnly, kRefused };
@@ -28,24 +29,29 @@ class TenantShares {
   Verdict Judge(Time now, const std::string& tenant, float value);
   // By the forecast. `baseline` is a part of `cost`.
   void Charge(const std::string& tenant, Compute cost, Compute baseline);
-  // Corrects that by what a host measured.
+  // The request would have taken this much more, had lane time been free.
+  void OnUnmet(const std::string& tenant, Compute more);
+  // Corrects a charge by what a host measured.
   void Settle(const std::string& tenant, Compute more, Compute more_baseline);
 
  private:
   struct Use {
     Compute spent;
+    Compute unmet;
     uint64_t requests = 0;
   };
   struct Account {
     // However small the share, it has room for a few baselines at once.
     Compute BaselineUnit() const { return std::max(baseline_unit, baseline * 4); }
-    void SetLanes(float now_lanes, Duration deadline);
+    void SetDepthLanes(float now_lanes, Duration deadline);
     // Its baselines' debt leaves out what is `put_off`.
     void Owe(Compute cost, Compute of_baseline, Compute put_off = {});
 
     ValueRanks ranks{1};
-    // The lanes that it may keep busy, and the debt at which it has no depth left.
+    // The lanes that its baselines may keep busy, those within which it gets depth, and the debt at which it
+    // has no depth left.
     float lanes = 0;
+    float depth_lanes = 0;
     Compute most_debt{1};
     // In units of that.
     float debt = 0;

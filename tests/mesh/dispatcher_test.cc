@@ -104,6 +104,18 @@ class Rule : public ::testing::Test, private Dispatcher::Hop {
   std::vector<std::string> log_;
 };
 
+// The peer has counted hosts that were only slow, and a last try whose answer it took along.
+TEST_F(Rule, APeerThatDiesDuringALastTryShowsNoFailureOfTheRanker) {
+  Upstream& a = AddPeer();
+  AddPeer();
+  const uint64_t id = Request();
+  Wait(5ms);
+  dispatcher_.OnCasualties(a, id, kMostCasualties);
+  Sent();
+  dispatcher_.Remove(now_, a);
+  EXPECT_THAT(Sent(), ElementsAre("5 probe b", "5 finish 1 NO_TIME"));
+}
+
 TEST_F(Rule, AHealthyPeerGetsOneMessage) {
   Upstream& a = AddPeer();
   AddPeer();

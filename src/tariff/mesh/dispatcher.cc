@@ -318,7 +318,13 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
   if (!may_answer && std::max(request.casualties(), request.deaths) >= kMostCasualties) {
     // Near its deadline, its hosts may only have been slow. Stalls can end the next hop's time well before.
     const Duration near = std::max(RhythmOf(request).pulse, (request.due - request.started) / 3);
-    if (now + near < request.due) request.reason = v1::Refusal::RANKER_FAILED;
+    // A router's count takes in hosts that were still at work, and one that is gone cannot say how they
+    // fared.
+    const bool unconfirmed = request.deaths < kMostCasualties &&
+                             std::ranges::any_of(request.attempts, [&](const Attempt& attempt) {
+                               return attempt.casualties > 0 && Find(attempt.link) == nullptr;
+                             });
+    if (now + near < request.due && !unconfirmed) request.reason = v1::Refusal::RANKER_FAILED;
     return Finish(now, request);
   }
   if (now < request.held_until) return requests_.SetResend(request, request.held_until);

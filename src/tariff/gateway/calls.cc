@@ -134,9 +134,10 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
   if (Peer* returning = stays_near ? map.Returning(time, nearer) : nullptr) return returning;
   Peer* best = map.Best(time, eligible);
   if (best != nullptr && map.Roomy(*best, time)) return best;
-  // An overflow would swamp the first cell that is back.
-  const bool sound = best != nullptr && !best->Doubtful(now, time.rhythm);
-  if (Peer* returning = sound ? nullptr : map.Returning(time, eligible)) return returning;
+  // A matcher that is still gathering its hosts is better than one that is too far, or in doubt. But an
+  // overflow would swamp it.
+  const bool full = best != nullptr && !best->Doubtful(now, time.rhythm) && map.LoadAt(*best, time).crowded;
+  if (Peer* returning = full ? nullptr : map.Returning(time, eligible)) return returning;
   if (best == nullptr && shed) call.reason = v1::Refusal::OVERLOADED;
   // What is left is crowded or far. Once a queue is about to overflow, a bounce from it would put that out of
   // reach.

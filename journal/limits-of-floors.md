@@ -17,7 +17,7 @@ Floors here are larger than that least size. Each also has room for half of a lo
 ## A region beside stranded budget
 
 Baselines may take a host to 1.046 of its allowance, and are refused only beyond that. If they need all that is left of a cap, the ten-second mean can be kept under 1.01 only by refusing
-baselines under the hard limit, or by leaving budget idle before they come (`*ARegionBesideStranded*`). This is a choice between promises, and no impossibility. Neither was tried.
+baselines under the hard limit, or by leaving budget idle before they come (`*ARegionBesideStranded*`). This is a choice between promises, and no impossibility. [The first was tried](last-overspends.md#the-ten-second-mean).
 
 ## A raise, or a lift, while a region is silent
 

@@ -7,7 +7,6 @@ It spent 0.93 if the matcher stayed dead, or had not been retired. The restart m
 
 **Cause.** Hosts hand a new process the escrow of the old one, so that a restart needs no planner. Nobody behind the cut can hear of the retirement.
 
-**No fix was built.** To wait out the escrows before freeing a retired floor would close the first way, and delay every retirement by some seconds.
-The second would also need the standby to take its lodgers' escrows back before it confirms a revocation.
+**No fix holds.** We thought that waiting out the escrows before freeing a retired floor would close the first way. [It does not](../last-overspends.md#a-retired-matcher-that-restarts).
 
 **Test,** expected to fail: `KnownBugOfHeirs.ARetiredMatcherThatRestarts*`, for the first way.

@@ -1,4 +1,4 @@
-# A tenant passes its share where a depth takes much of the deadline (open)
+# A tenant passes its share where a depth takes much of the deadline
 
 **Found by** an independent, model-run check of the fixes to hosts.
 
@@ -8,6 +8,10 @@ real processes, and 0.58 in the simulator. With 30 ms it takes 0.21 there. Nothi
 **Cause.** By reading: a tenant may take whatever the others leave of 0.8 of the cell. Such lanes fill only to about 0.7, so the price stays at the
 tenant's level, and the others seem to want nothing.
 
-**Fix.** None was tried. Shares would have to know what the others would buy at a lower price.
+**Fix.** For each request, the matcher notes what its best depth would take beyond its match. A tenant's depth may borrow only what the others would leave with that too.
+Its baselines borrow as before, so nothing more is refused. The other matcher of a shard states only what its requests took, so a tenant can still outbid requests that come only through that one.
 
-**Tests.** `KnownBug.ATenantPassesItsShare*` is expected to fail.
+Two other ways were not built. A plain ceiling on depth would leave lanes idle beside a few requests of others, which the manual lets a tenant use.
+Lending only while the price is at its floor would swing, since the tenant's own depth raises that price.
+
+**Tests.** `Shares.HoldWhereADepthTakesMuchOfTheDeadline`, `TenantShares.WhatTheOthersWouldBuy*`.

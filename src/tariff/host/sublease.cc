@@ -223,6 +223,8 @@ void Sublease::FillBeat(Time now, const Peer& matcher, wire::Beat& beat) {
   // Were the heir to fall silent, a lodger could get no sublease in time for another matcher's work.
   const bool offers = !place().lodges || matcher.hello.name() == spender_.matcher();
   if (capped()) beat.mutable_sublease()->set_lanes(offers ? lanes().allowance() * lanes().count() : 0);
+  if (Overdue(now) && lanes().first_limit() == kNever)
+    beat.mutable_sublease()->set_until_us(Stamp(spender_.until()));
   // Pulses are beats too, and need not carry it.
   const bool due = matcher.link != shown_on_ || now >= shown_at_ + kBeatPeriod;
   if (!due || show_at_ != kNever || matcher.hello.name() != spender_.matcher()) return;

@@ -1,0 +1,44 @@
+# Takeovers in failed seeds
+
+    tariff lab simulate scenarios/fleets --seeds 1100000..1100299 --no-scoring
+
+With 0.5.0, 42 of these fail the checker, all by refusals. The aim is at most 15. All figures are simulated.
+A model read the events of 40, and followed refused requests of 22 message by message. Each seed counts under its main cause, and the others rest on that reading alone.
+
+| cause | seeds, less 1100000 | count |
+| --- | --- | --- |
+| The only room is 45 to 50 ms away under a deadline of 60, so any stall refuses. | 013 021 045 053 069 093 109 117 141 213 253 261 285 | 13 |
+| Processor time is short, or was a second before. | 027 079 083 142 147 163 165 221 255 259 | 10 |
+| Under a cap, what is left after stranded floors barely carries the baselines, or no planner admits hosts. | 020 062 137 144 157 162 175 206 207 | 9 |
+| **Work waits at hosts that have no sublease.** | 030 032 037 043 179 | 5 |
+| **A router dies during a last try, and the refusal says `RANKER_FAILED`.** | 195 268 275 | 3 |
+| A caller's gateway stops, and so has the next that it tries. | 033 122 | 2 |
+
+The first and third rows need another design: [copies of such requests lost before](silence.md#requests-with-one-chance), and [floors cannot be lent](limits-of-floors.md). They alone are over the aim.
+
+## Hosts that wait for a sublease
+
+A host that has lost its matcher goes on offering its last allowance for 0.24 s, so that work can queue for its next sublease. It looked idle meanwhile, and drew requests that other hosts had room for.
+It now states a wait, which makes its matcher crowded. Gateways then prefer any other, and still come if there is none.
+
+Three regions each lost a matcher and some hosts while the store was down:
+
+| refused | seed 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 27 | 32 | 28 | 32 | 0 | 23 | 840 | 852 |
+| it repeats the wait in beats of its own | 1 | 2 | 0 | 1 | 0 | 0 | 830 | 851 |
+| **it states the wait in what it sends anyway** | 2 | 3 | 1 | 1 | 0 | 1 | 839 | 852 |
+
+We did not trace the last two seeds. Each variant failed one other fault test, by a change of timing that exposed an older bug.
+
+- With extra beats, hosts went to their second matcher in `SilentCell.NotEvenBaselinesPass*`, and moved home during the restore. A planner that is in doubt after a restore only renews, so the empty matcher kept a quarter of the cap. **That bug is open,** and the test passes by its timing.
+- Without them, `Subleases.HostsDoNotLeaveAMatcher*` lost one request. Two waiting hosts held it and counted as its casualties, so no third could be tried. A host that runs nothing now says so, and does not count.
+
+## A router's count is no verdict
+
+A router's count of casualties takes in hosts that are only slow, and the last try. If that router dies, its caller cannot know how they fared. It still tries no more hosts, but no longer blames the ranker.
+
+## A matcher that is gathering its hosts
+
+A gateway preferred a region that was too far to be of use to a matcher at home that had only half of its hosts back. It now avoids that matcher only for an overflow.
+Its test refuses 86 without this and none with it. We built it for seed 053, and were wrong: there no matcher had any host for 0.2 s.

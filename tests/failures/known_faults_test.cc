@@ -144,23 +144,6 @@ TEST(KnownBug, AHostThatChangesMatcherUnderACapKeepsRequestsUntilTheyRunOutOfTim
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held, 0), "held");
 }
 
-// Each region loses a matcher and some of its hosts, and the planner cannot store the next floors.
-TEST(Takeovers, WorkAvoidsHostsThatWaitForASublease) {
-  Scenario scenario = Script(8s, R"(
-      fleet_budget = 0.66
-      regions.east = { hosts = { gen2 = 6 }, rate = 200, rtt_ms = { west = 30, north = 30 } }
-      regions.west = { hosts = { gen2 = 12 }, rate = 200, rtt_ms = { north = 30 } }
-      regions.north = { hosts = { gen2 = 12 }, rate = 200 })",
-                             R"(
-      { at_s = 4, do = "kill", role = "store" }, { at_s = 6.5, do = "kill", role = "all", fraction = 0.1 })");
-  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed) {
-    Trial trial(scenario);
-    trial.run().Finish();
-    // A few have met such hosts before those knew it themselves.
-    EXPECT_LE(trial.Unanswered(6s), 8) << scenario.seed;
-  }
-}
-
 // The other region is within the deadline, but leaves a baseline too little time.
 TEST(Takeovers, AMatcherThatIsStillGatheringItsHostsComesBeforeOneThatIsTooFar) {
   Trial trial(Script(6s, R"(

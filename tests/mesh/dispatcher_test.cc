@@ -366,22 +366,6 @@ TEST_F(HostRule, ABouncedRequestGoesOnForAsLongAsAnyHostHasTimeForIt) {
   EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", ::testing::StartsWith("0 send 1 ")));
 }
 
-TEST_F(HostRule, HostsThatWaitForASubleaseUseUpNoTries) {
-  for (const bool wait : {false, true}) {
-    for (int host = 0; host < 3; ++host) AddPeer();
-    for (Upstream& host : peers_) host.awaits_sublease = wait;
-    Request();
-    for (int pulse = 0; pulse < 16; ++pulse) {
-      Wait(10ms);
-      for (Upstream& host : peers_) Pulse(host);
-    }
-    const auto sends =
-        std::ranges::count_if(Sent(), [](const std::string& line) { return line.find("send") != line.npos; });
-    EXPECT_EQ(sends > 2, wait);
-    Wait(1s);
-  }
-}
-
 TEST_F(HostRule, AHostThatPulsesAndIsLateIsHedgedAfterAThirdOfTheTime) {
   Upstream& a = AddPeer();
   AddPeer();

@@ -28,8 +28,6 @@ class Allowance {
   virtual void OnWork(Time now, const Peer& matcher, const wire::Work& work, Time sent_at) = 0;
 
   virtual void FillBeat(Time now, const Peer& matcher, wire::Beat& beat) = 0;
-  // Adds the wait for a sublease that is overdue.
-  virtual void Describe(Time now, wire::HostLoad& load) const = 0;
   // For work that would outlast its lease.
   virtual void AskForLonger(Time now) = 0;
 

@@ -145,7 +145,6 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     shelf_.DescribeInTurn(now, *beat.mutable_host());
     if (now >= error_at_ + kErrorShown) error_.clear();
     scheduler_.Describe(now, *beat.mutable_host());
-    allowance_->Describe(now, *beat.mutable_host());
   }
   Time NextTick() const override;
   void OnTick(Time now) override;
@@ -471,7 +470,6 @@ void HostRole::ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Mes
   message.mutable_reply()->set_transit_us(copy.waited.count());
   message.mutable_reply()->set_core_wait_us(copy.core_wait.count());
   scheduler_.Describe(now, *message.mutable_reply()->mutable_load());
-  allowance_->Describe(now, *message.mutable_reply()->mutable_load());
   scheduler_.MoveOveragesTo(SeatOf(*peer), *message.mutable_reply());
   SendReply(now, *peer, std::move(message));
 }

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "tariff/budget/spender.h"
-#include "tariff/mesh/silence.h"
 
 namespace tariff {
 namespace {
@@ -65,19 +64,15 @@ class Sublease final : public Allowance {
     if (work.has_sublease()) Take(now, matcher, work.sublease());
   }
   void FillBeat(Time now, const Peer& matcher, wire::Beat& beat) override;
-  // It cannot know the wait, so it states one that makes routers prefer any host with room, and no longer.
-  void Describe(Time now, wire::HostLoad& load) const override {
-    if (Overdue(now)) load.set_blocked_ms(std::max(load.blocked_ms(), 1.5F * Millis(rhythm_.patience)));
-  }
   void AskForLonger(Time now) override {
-    if (lanes().Lapsed(now)) AwaitSublease(now);
+    if (lanes().Lapsed(now)) give_up_at_ = std::min(give_up_at_, now + kUnanswered);
     Show(now, std::clamp(lanes().TakeWish() - now + kLeaseSlack, kShortLease, budget::kLongestSublease));
   }
-  Time NextWake() const override { return std::min({show_at_, give_up_at(), record_at_}); }
+  Time NextWake() const override { return std::min({show_at_, give_up_at_, record_at_}); }
   void OnWake(Time now) override {
     if (now >= record_at_) Record(now);
     if (now >= show_at_) Show(now, {});
-    if (now >= give_up_at()) GiveUp(now);
+    if (now >= give_up_at_) GiveUp(now);
   }
 
  private:
@@ -85,10 +80,6 @@ class Sublease final : public Allowance {
   bool capped() const { return capped_since_ != Version{}; }
   bool Warm(Time now) const { return now >= lanes().usable_from(); }
   double HighestAllowance() const { return stated_part_ * std::min(host_budget_, ceiling_); }
-  // The host can run nothing from then until its next sublease.
-  void AwaitSublease(Time from) { awaited_from_ = std::min(awaited_from_, from); }
-  bool Overdue(Time now) const { return capped() && awaited_from_ <= now - rhythm_.pulse; }
-  Time give_up_at() const { return awaited_from_ == kNever ? kNever : awaited_from_ + kUnanswered; }
   void Heed(Time now, const wire::Beat& beat);
   void KeepForBaselines(Time now);
   // Sets the meters by all that it now knows.
@@ -122,11 +113,10 @@ class Sublease final : public Allowance {
   wire::Sublease lease_;
   LinkId giver_{};
   Version giver_version_{};
-  Time awaited_from_ = kNever;
+  Time give_up_at_ = kNever;
 
   // The rest follows from the host's version, and is zero until that is current.
   Version version_{};
-  Rhythm rhythm_{};
   // The later start of the two caps.
   Version capped_since_{};
   std::optional<float> region_cap_;
@@ -152,7 +142,6 @@ bool Sublease::Adopt(Time now, const Snapshot& snapshot) {
   const std::optional<int> region = snapshot.FindRegion(host_.self().region());
   const std::optional<int> hardware = snapshot.FindClass(host_.self().hardware());
   version_ = snapshot.version();
-  rhythm_ = Rhythm::For(snapshot.deadline());
   capped_since_ = {};
   const auto figure = [&](const std::optional<Snapshot::Cap>& cap) -> std::optional<float> {
     if (!cap) return std::nullopt;
@@ -206,7 +195,7 @@ void Sublease::MoveTo(Time now, const membership::Place& place) {
   moved_at_ = now;
   if (std::optional<wire::Session> request = spender_.CheckOut(now)) Send(now, spender_.heir(), *request);
   show_at_ = std::max(now, spender_.moves_at());
-  AwaitSublease(std::max(now, spender_.until()));
+  give_up_at_ = std::min(give_up_at_, std::max(now, spender_.until()) + kUnanswered);
 }
 
 void Sublease::Send(Time now, const std::string& matcher, const wire::Session& session) {
@@ -223,8 +212,6 @@ void Sublease::FillBeat(Time now, const Peer& matcher, wire::Beat& beat) {
   // Were the heir to fall silent, a lodger could get no sublease in time for another matcher's work.
   const bool offers = !place().lodges || matcher.hello.name() == spender_.matcher();
   if (capped()) beat.mutable_sublease()->set_lanes(offers ? lanes().allowance() * lanes().count() : 0);
-  if (Overdue(now) && lanes().first_limit() == kNever)
-    beat.mutable_sublease()->set_until_us(Stamp(spender_.until()));
   // Pulses are beats too, and need not carry it.
   const bool due = matcher.link != shown_on_ || now >= shown_at_ + kBeatPeriod;
   if (!due || show_at_ != kNever || matcher.hello.name() != spender_.matcher()) return;
@@ -248,7 +235,7 @@ void Sublease::Show(Time now, Duration wish) {
 }
 
 void Sublease::GiveUp(Time now) {
-  awaited_from_ = kNever;
+  give_up_at_ = kNever;
   lease_.Clear();
   if (!capped() || lanes().allowance() == 0) return;
   Set(now, 0);
@@ -260,8 +247,7 @@ bool Sublease::Take(Time now, const Peer& matcher, const wire::Sublease& lease) 
   const std::optional<budget::Spender::Step> step = spender_.OnSublease(now, lease);
   if (!step) return false;
   lease_ = lease;
-  const bool was_overdue = Overdue(now);
-  awaited_from_ = kNever;
+  give_up_at_ = kNever;
   giver_ = matcher.link;
   giver_version_ = matcher.offered;
   if (!capped()) return false;
@@ -272,7 +258,7 @@ bool Sublease::Take(Time now, const Peer& matcher, const wire::Sublease& lease) 
     if (allowance != lanes().allowance()) Set(now, allowance);
   }
   lanes().Lease(spender_.until());
-  if (was_overdue || (before > 0) != (lanes().allowance() > 0)) host_.SendBeats(now);
+  if ((before > 0) != (lanes().allowance() > 0)) host_.SendBeats(now);
   if (lanes().allowance() < before) scheduler_.HandBackLateBaselines(now);
   return true;
 }

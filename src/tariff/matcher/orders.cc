@@ -339,7 +339,6 @@ void Orders::OnBeat(Time now, Peer& peer) {
     if (!peer.clock.backlog()) input_lag_.Add(now, peer.clock.waited());
     return;
   }
-  peer.awaits_sublease = peer.beat.sublease().until_us() != 0;
   // A cell's hosts are near, so one that seems far has a slow link.
   dispatcher_.OnHeard(now, peer, peer.beat.received(), peer.round_trip());
   laggards_.Observe(now, peer);

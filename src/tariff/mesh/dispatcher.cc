@@ -78,10 +78,10 @@ void Dispatcher::CountCasualties(OpenRequest& request) const {
     request.deaths = blame_.Unexcused(request, peers_, 0, kNever);
     return;
   }
-  // One that speaks and does not answer may hang, or be about to crash, unless it has yet to begin.
+  // One that speaks and does not answer may hang, or be about to crash.
   for (const Attempt& attempt : request.attempts) {
     const Upstream* host = attempt.open() && !attempt.lost ? Find(attempt.link) : nullptr;
-    request.own_casualties += host != nullptr && !host->silent() && !host->awaits_sublease ? 1 : 0;
+    request.own_casualties += host != nullptr && !host->silent() ? 1 : 0;
   }
   // The cell's other matcher may have had it, or have it now.
   const Time shared_since = request.warned ? request.warned_at : kNever;

@@ -41,8 +41,6 @@ struct Upstream {
   bool serving = false;
   Duration onward{};
   Duration stated_lag{};
-  // A host says that it runs nothing, and waits for a sublease.
-  bool awaits_sublease = false;
   // It does not serve yet, but takes the work that has no other way.
   bool gathering = false;
 

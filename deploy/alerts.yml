@@ -81,7 +81,7 @@ groups:
             label_replace(tariff_class_plan_price, "region", "$1", "exported_region", "(.+)"),
             "class", "$1", "exported_class", "(.+)"))
           and on (region) label_replace(
-            tariff_region_limit{limit=~"demand|host_budget|full_class|hosts_hard_limit"},
+            tariff_region_limit{limit=~"demand|host_budget|full_class|scarce_model|hosts_hard_limit"},
             "region", "$1", "exported_region", "(.+)")
 
       - alert: TariffRefusing

@@ -78,6 +78,8 @@ absl::Status RunOnDecisions(const Flags& flags) {
 
 absl::Status Run(const Flags& flags) {
   if (IsDecisionLog(flags)) return RunOnDecisions(flags);
+  if (!flags.questions.traffic.empty())
+    return absl::InvalidArgumentError("--traffic goes with a decision log; a scenario states its own rates");
   // CLI11's ranges let NaN through.
   if (std::isnan(flags.duration)) return absl::InvalidArgumentError("--duration takes a number");
   for (const std::string& input : {flags.input, flags.fleet}) {
@@ -121,6 +123,7 @@ void AddWhatIf(CLI::App& app) {
       "SCORER:COST[:GAIN], factors on its time and on what it adds");
   ask("--hosts", flags->questions.hosts, "[CLASS:]FACTOR on the number of hosts");
   ask("--lose", flags->questions.lost_regions, "A region");
+  ask("--traffic", flags->questions.traffic, "For a decision log, a FACTOR on the requests: how many hosts?");
   ask("--host-cost", flags->questions.host_costs, "CLASS:AMOUNT for each class, to weigh purchases by");
   command.add_option("--duration", flags->duration, "The most seconds to simulate for each case")
       ->check(CLI::Range(4.0, 3600.0))

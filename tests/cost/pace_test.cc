@@ -67,6 +67,28 @@ TEST(Pace, NoiseInCallsOfOneCheapItemIsNotTakenForListsThatTurnFull) {
   }
 }
 
+TEST_F(PaceTest, ABaselineThatStallsAndNeverRunsAgainHasNoLastingEffect) {
+  Observe(100, 0, 1);
+  Observe(100, 1, 2);
+  Observe(15, 0, 5);
+  Observe(50, 1, 2);
+  for (int call = 0; call < 500; ++call) {
+    Observe(1, 1, 2);
+    pace_.Age(now_, kWindow);
+    EXPECT_NEAR(pace_.PlannedOf(1), 2, 0.2);
+  }
+}
+
+TEST(Pace, AScorerThatRunsWithoutABaselineIsPlannedByWhatItsCallsTake) {
+  Pace pace = MakePace(true);
+  Time now;
+  for (int call = 0; call < 500; ++call) {
+    Measure(pace, now += FromMillis(30), 1, 0.2, 25);
+    pace.Age(now, kWindow);
+    EXPECT_NEAR(pace.PlannedCallOf(1, 20).amount, 25, 1);
+  }
+}
+
 TEST_F(PaceTest, OneScorersWrongCostLeavesTheOthersAlone) {
   Observe(500, 0, 1);
   Observe(50, 1, 6);

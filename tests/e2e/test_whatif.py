@@ -49,6 +49,29 @@ def test_the_logs_own_quality_cost_and_placement_decide(tmp_path):
     assert json.loads(whatif(tmp_path, as_saved, *flags).stdout) == result
 
 
+# A baseline takes 1 ms by the policy. On these hosts it takes 2 ms, and its call 2 ms more.
+COSTLY = {"item_cost_us": {"light": 10, "heavy": 200}, "pace": {"light": 2, "heavy": 0.1},
+          "call_us": {"light": 2000, "heavy": 0}}
+
+
+def test_calls_fixed_parts_and_the_hosts_measured_pace_count(tmp_path):
+    result = json.loads(whatif(tmp_path, decisions(**COSTLY), "--json", "--hosts", "cpu:1.5").stdout)
+    assert [case["refused_share"] for case in result["cases"]] == pytest.approx([0.5, 0.25], abs=0.01)
+    assert "count as free" in whatif(tmp_path, decisions()).stdout
+
+
+def test_it_says_how_many_hosts_more_traffic_needs(tmp_path):
+    def hosts(policy):
+        report = whatif(tmp_path, decisions(), "--json", "--traffic", "2,10", policy=policy)
+        result = json.loads(report.stdout)
+        return [(it["hosts_for_todays_depth"], it["hosts_for_baselines"]) for it in result["sizes"]]
+
+    # A third of the hosts are cards. Baselines take one processor, and all depth would take two cards.
+    assert hosts(POLICY) == [(6, 3), (30, 15)]
+    assert hosts(POLICY.replace("cpu = 2, gpu = 1", "cpu = 20, gpu = 10")) == [(12, 3), (60, 15)]
+    assert hosts("fleet_budget_lanes = 2.5\n" + POLICY) == [(None, 3), (None, None)]
+
+
 def test_under_a_cap_no_host_is_worth_buying(tmp_path):
     policy = "fleet_budget_lanes = 1.5\n" + POLICY
     result = json.loads(whatif(tmp_path, decisions(), "--json", policy=policy).stdout)
@@ -81,6 +104,7 @@ def test_a_products_holdout_adds_to_no_other_products_traffic(tmp_path):
     (decisions(product="feed"), [], "2000 lines name a product"),
     (decisions(), ["--hosts", "gen3:2"], "[CLASS:]FACTOR"),
     (decisions(), ["--bigger-model", "heavy:nan"], "SCORER:COST"),
+    (decisions(), ["--traffic", "0"], "a factor above 0"),
     (decisions(), ["--host-cost", "cpu:1"], "lacks the class gpu"),
 ], ids=lambda value: "" if len(value) > 99 else None)
 def test_bad_input_is_named(tmp_path, log, flags, cause):

@@ -170,6 +170,36 @@ TEST(Placement, StatusBlamesAFullClassAndNotDemand) {
   EXPECT_EQ(trial.Status().regions(kEast).limit(), wire::FleetStatus::FULL_CLASS);
 }
 
+// Only the first of four like hosts has the deeper model, and the others hand off to it.
+TEST(Placement, StatusKeepsNamingAModelThatTooFewHostsHave) {
+  PlacedFleet fleet{Script(45s, "handoffs = true\nregions.east = { hosts = { gen2 = 4 }, rate = 120 }"),
+                    {},
+                    {kBaseline, fennel::FindDepth("200_medium").value()}};
+  sim::Options options = fleet.Options();
+  options.wrap_ranker = [](const Node& node, Ranker& whole) {
+    return std::make_unique<PartialRanker>(
+        whole, std::set<int>{fennel::kLight, node.number == 0 ? fennel::kMedium : fennel::kLight});
+  };
+  Trial trial(fleet.scenario, options);
+  for (Duration at = kSettled; at < 42s; at += 1700ms) {
+    trial.run().RunUntil(at);
+    const wire::FleetStatus status = trial.Status();
+    EXPECT_EQ(status.regions(kEast).limit(), wire::FleetStatus::SCARCE_MODEL) << Seconds(at);
+    EXPECT_GT(status.regions(kEast).classes(0).plan_price(),
+              status.regions(kEast).classes(0).cell_price() / 10)
+        << Seconds(at);
+    ASSERT_EQ(status.wanted_models_size(), 1) << Seconds(at);
+    EXPECT_THAT(status.wanted_models(0).scorers(), testing::ElementsAre("medium"));
+  }
+}
+
+TEST(Placement, StatusBlamesDemandWhileAModelsFewHostsSuffice) {
+  const PlacedFleet fleet = ACardBesideProcessors(15);
+  Trial trial(fleet.scenario, fleet.Options());
+  trial.run().RunUntil(kSettled + 3s);
+  EXPECT_EQ(trial.Status().regions(kEast).limit(), wire::FleetStatus::DEMAND);
+}
+
 // Which hosts rest goes by their numbers, so this gives the scorer to each in turn.
 double LeastLiftWithOneHolder() {
   PlacedFleet fleet{Script(6s, "regions.east = { hosts = { gen2 = 8 }, budget = 0.1, rate = 30 }"),

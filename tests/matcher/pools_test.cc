@@ -103,6 +103,21 @@ TEST_F(MatchersPools, SendWorkOnlyWhereItsProductIsAndFollowAHostThatLoadsIt) {
   EXPECT_FALSE(Choose("ads"));
 }
 
+// It has had only baselines, whose calls are all of one size.
+TEST_F(MatchersPools, TakeAHostForSlowThatPutsItsSlownessDownToTheFixedPart) {
+  const std::vector hosts = {Join({}), Join({}), Join({})};
+  for (const Pools::HostId host : hosts) {
+    wire::HostLoad load;
+    load.set_layout(Product("default").pipeline->id());
+    load.mutable_pace()->Resize(2, 1);
+    load.set_baseline_call_ms(host == hosts.back() ? 60 : 4);
+    pools_.OnLoad(now_, host, load, 0);
+  }
+  pools_.Survey(now_);
+  EXPECT_EQ(pools_.View(hosts.front()).speed, 1);
+  EXPECT_NEAR(pools_.View(hosts.back()).speed, 1 / 15.0, 1e-3);
+}
+
 TEST_F(MatchersPools, KeepPacesAndFailuresByProductThroughAnEditOfAnother) {
   const Pools::HostId host = Join({"*/*"});
   State(host, "default", 2, 0b100);

@@ -29,6 +29,24 @@ struct Mean {
   double count = 0;
 };
 
+// What one class's hosts say of a scorer.
+struct Calls {
+  void Add(const Json& line, const std::string& scorer, double item_cost_us) {
+    if (!line.contains("pace") || !line["pace"].contains(scorer) || item_cost_us <= 0) return;
+    items.Add(item_cost_us);
+    paced_items.Add(item_cost_us * std::max(line["pace"][scorer].get<double>(), 0.0));
+    call_us.Add(std::max(line.at("call_us").value(scorer, 0.0), 0.0));
+  }
+  Decisions::Hardware Or(double stated_pace) const {
+    if (items.count == 0) return {stated_pace};
+    return {paced_items.sum / items.sum, 1e-3 * call_us.sum / call_us.count};
+  }
+
+  Mean items;
+  Mean paced_items;
+  Mean call_us;
+};
+
 // An experiment's estimates were made to steer it, so it counts only as traffic.
 bool IsSteered(const Json& line) { return line.value("holdout", false) || line.value("explored", false); }
 
@@ -37,6 +55,7 @@ class ProductReader {
   ProductReader(const PipelinePtr& pipeline, const wire::Policy& policy)
       : policy_(policy), catalog_(pipeline->catalog()), product_{pipeline} {
     product_.held.resize(policy.classes_size());
+    calls_.resize(policy.classes_size());
   }
 
   // Notes what an answer shows of hosts and models. Returns its region, or nothing if the line names what the
@@ -49,11 +68,15 @@ class ProductReader {
     if (IsSteered(line)) return host->first;
     if (!depth) return std::nullopt;
     const int first_stages = line.value("first_stages", 0);
-    for (int at = 0; const Stage& stage : catalog_.depths()[*depth].stages)
-      product_.held[at++ < first_stages ? first->second : host->second] |= ScorerSet{1} << stage.scorer;
+    const Decisions::Request request = RequestOf(line, host->first);
+    for (int at = 0; const Stage& stage : catalog_.depths()[*depth].stages) {
+      const int hardware = at++ < first_stages ? first->second : host->second;
+      product_.held[hardware] |= ScorerSet{1} << stage.scorer;
+      calls_[hardware][stage.scorer].Add(line, catalog_.scorers()[stage.scorer].name,
+                                         request.item_cost_us[stage.scorer]);
+    }
     if (first_stages > 0) product_.handoffs.insert({*depth, first_stages, first->second, host->second});
 
-    const Decisions::Request request = RequestOf(line, host->first);
     for (int scorer = 0; scorer < catalog_.scorer_count(); ++scorer) {
       if (request.item_cost_us[scorer] > 0) costs_[scorer].Add(request.item_cost_us[scorer]);
     }
@@ -92,6 +115,17 @@ class ProductReader {
                                                       : catalog_.scorers()[scorer].item_cost_us;
       }
     }
+    bool paced = false;
+    for (int hardware = 0; hardware < policy_.classes_size(); ++hardware) {
+      auto& scorers = product_.hardware.emplace_back();
+      for (int scorer = 0; scorer < catalog_.scorer_count(); ++scorer) {
+        scorers[scorer] = calls_[hardware][scorer].Or(1 / product_.pipeline->Speed(hardware, scorer));
+        paced = paced || calls_[hardware][scorer].items.count > 0;
+      }
+    }
+    if (!paced)
+      assumptions.push_back("The log has no costs of " + catalog_.product() +
+                            "'s calls, so they count as free, and more hosts may be needed than this says.");
     if (std::ranges::none_of(observed_, &Mean::count))
       assumptions.push_back("The log has no qualities of " + catalog_.product() +
                             ", so its estimates are believed.");
@@ -129,6 +163,8 @@ class ProductReader {
   Decisions::Product product_;
   double traffic_ = 0;
   std::array<Mean, kMaxScorers> costs_{};
+  // By class and scorer.
+  std::vector<std::array<Calls, kMaxScorers>> calls_;
   std::array<Mean, kMaxDepths> observed_{};
   std::array<Mean, kMaxDepths> expected_{};
 };

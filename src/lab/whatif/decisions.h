@@ -29,6 +29,12 @@ struct Decisions {
 
     auto operator<=>(const Handoff&) const = default;
   };
+  // What one class's hosts measured of a scorer, or else what the policy says.
+  struct Hardware {
+    // Lane time for each unit of an item's cost.
+    double pace = 1;
+    double call_ms = 0;
+  };
   struct Product {
     PipelinePtr pipeline;
     std::vector<Request> requests{};
@@ -36,6 +42,8 @@ struct Decisions {
     double rate = 0;
     // By class: the scorers that it was seen to run.
     std::vector<ScorerSet> held{};
+    // By class and scorer.
+    std::vector<std::array<Hardware, kMaxScorers>> hardware{};
     std::set<Handoff> handoffs{};
   };
 

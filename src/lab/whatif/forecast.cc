@@ -2,7 +2,9 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
+#include "absl/functional/function_ref.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "lab/check/optimum.h"
@@ -22,6 +24,10 @@ constexpr size_t kMostBuyers = 4000;
 // A refusal costs this many times the mean request's best depth, so baselines come first.
 constexpr double kRefusalCost = 100;
 constexpr double kPrecision = 1e-3;
+// A fleet is large enough if it falls short by no more than this, which is a few times the solver's error.
+constexpr double kShortfall = 3 * kPrecision;
+constexpr double kMostTraffic = 1e4;
+constexpr int kMostDoublings = 8;
 
 struct Variant {
   std::string title;
@@ -31,6 +37,7 @@ struct Variant {
   std::string scorer{};
   double cost = 1;
   double gain = 1;
+  double traffic = 1;
 };
 
 std::optional<int> ScorerNamed(const Catalog& catalog, const std::string& name) {
@@ -51,7 +58,7 @@ class Program {
       const size_t buyers = std::min(count, kMostBuyers / decisions.products.size());
       for (size_t at = 0; at < buyers; ++at) {
         const Decisions::Request& request = product.requests[at * count / buyers];
-        const double weight = product.rate / static_cast<double>(buyers);
+        const double weight = variant.traffic * product.rate / static_cast<double>(buyers);
         AddBuyer(product, request, weight);
         scale_ += weight * request.value * std::ranges::max(request.gain);
         rate += weight;
@@ -116,26 +123,32 @@ class Program {
     for (int hardware = 0; hardware < classes_; ++hardware) {
       const DepthSet held = catalog.DepthsWith(product.held[hardware]);
       for (int depth = 0; depth < catalog.depth_count(); ++depth) {
-        if (Has(held, depth)) AddOffers(*product.pipeline, request, {depth, 0, hardware, hardware});
+        if (Has(held, depth)) AddOffers(product, request, {depth, 0, hardware, hardware});
       }
     }
     for (const Decisions::Handoff& way : product.handoffs) {
-      if (Has(catalog.enabled(), way.depth)) AddOffers(*product.pipeline, request, way);
+      if (Has(catalog.enabled(), way.depth)) AddOffers(product, request, way);
     }
     market_.buyers.push_back({weight, begin, static_cast<uint32_t>(market_.offers.size())});
   }
 
   // One for each region in which it fits the deadline.
-  void AddOffers(const Pipeline& pipeline, const Decisions::Request& request, const Decisions::Handoff& way) {
+  void AddOffers(const Decisions::Product& product, const Decisions::Request& request,
+                 const Decisions::Handoff& way) {
+    const Pipeline& pipeline = *product.pipeline;
     const Catalog& catalog = pipeline.catalog();
     const int bigger = ScorerNamed(catalog, variant_.scorer).value_or(-1);
     Market::Offer offer{.depth = static_cast<uint16_t>(way.depth)};
     double time_ms = 0;
+    const Stage& baseline = catalog.depths()[kBaseline].stages.front();
     for (int at = 0; const Stage& stage : catalog.depths()[way.depth].stages) {
+      // The baseline runs first, so a wider first stage takes a second call.
+      const int calls = at == 0 && stage.scorer == baseline.scorer && stage.items > baseline.items ? 2 : 1;
       const bool first = at++ < way.first_stages;
       const int hardware = first ? way.first_class : way.second_class;
-      const double ms = 1e-3 * stage.items * request.item_cost_us[stage.scorer] *
-                        (stage.scorer == bigger ? variant_.cost : 1) / pipeline.Speed(hardware, stage.scorer);
+      const auto [pace, call_ms] = product.hardware[hardware][stage.scorer];
+      const double ms = (1e-3 * stage.items * request.item_cost_us[stage.scorer] * pace + calls * call_ms) *
+                        (stage.scorer == bigger ? variant_.cost : 1);
       (first ? offer.first_cost : offer.cost) += static_cast<float>(ms);
       time_ms += ms / policy_.classes(hardware).lanes();
     }
@@ -207,7 +220,44 @@ absl::StatusOr<std::vector<Variant>> Variants(const Decisions& decisions, const 
     for (int pool = 0; double& hosts : add(question + " lost").hosts)
       hosts *= pool++ / classes == region ? 0 : 1;
   }
+  for (const std::string& question : questions.traffic) {
+    if (!ReadFactor(question, add("traffic " + question).traffic) || all.back().traffic > kMostTraffic)
+      return absl::InvalidArgumentError(
+          absl::StrCat("--traffic ", question, ": give a factor above 0, and up to ", kMostTraffic));
+  }
   return all;
+}
+
+// The fewest hosts that are `enough`, to within half a percent.
+std::optional<int64_t> FewestHosts(const Decisions& decisions, const Variant& variant,
+                                   absl::FunctionRef<bool(const Forecast::Result&)> enough) {
+  const double today = std::reduce(variant.hosts.begin(), variant.hosts.end());
+  const auto suffice = [&](int64_t hosts) {
+    Variant scaled = variant;
+    for (double& of_pool : scaled.hosts) of_pool *= static_cast<double>(hosts) / today;
+    std::vector<double> prices;
+    return enough(Program(decisions, scaled).Solve(prices));
+  };
+  int64_t too_few = 0;
+  auto hosts = static_cast<int64_t>(std::ceil(today * variant.traffic));
+  for (int doublings = 0; !suffice(hosts); ++doublings) {
+    if (doublings == kMostDoublings) return std::nullopt;
+    too_few = std::exchange(hosts, 2 * hosts);
+  }
+  while (hosts - too_few > 1 + hosts / 200) {
+    const int64_t middle = std::midpoint(too_few, hosts);
+    (suffice(middle) ? hosts : too_few) = middle;
+  }
+  return hosts;
+}
+
+Forecast::Size SizeFor(const Decisions& decisions, const Variant& variant, const Forecast::Result& today) {
+  const auto serves_all = [](const Forecast::Result& it) { return it.refused_share <= kShortfall; };
+  const auto as_today = [&](const Forecast::Result& it) {
+    return serves_all(it) && it.worth >= (1 - kShortfall) * variant.traffic * today.worth;
+  };
+  return {variant.traffic, FewestHosts(decisions, variant, as_today),
+          FewestHosts(decisions, variant, serves_all)};
 }
 
 absl::Status AddPurchases(const wire::Policy& policy, const Variant& today, std::span<const double> prices,
@@ -246,7 +296,8 @@ absl::StatusOr<Forecast> MakeForecast(const Decisions& decisions, Questions ques
   }
   if (std::ranges::max(today.hosts) == 0)
     return absl::InvalidArgumentError("the policy expects no hosts; give each region its `hosts`");
-  if (questions.bigger_models.empty() && questions.hosts.empty() && questions.lost_regions.empty())
+  if (questions.bigger_models.empty() && questions.hosts.empty() && questions.lost_regions.empty() &&
+      questions.traffic.empty())
     questions.hosts = {"0.8", "1.2"};
   const absl::StatusOr<std::vector<Variant>> variants = Variants(decisions, today, questions);
   if (!variants.ok()) return variants.status();
@@ -261,6 +312,8 @@ absl::StatusOr<Forecast> MakeForecast(const Decisions& decisions, Questions ques
     if (absl::Status priced = AddPurchases(policy, today, prices, questions, forecast); !priced.ok())
       return priced;
   }
+  for (const Variant& variant : std::span(*variants).last(questions.traffic.size()))
+    forecast.sizes.push_back(SizeFor(decisions, variant, forecast.cases.front()));
   return forecast;
 }
 
@@ -272,12 +325,19 @@ std::string ToText(const Forecast& forecast) {
                      figures::Percent(it.worth, forecast.cases.front().worth), figures::Lanes(it.lanes),
                      figures::Percent(it.refused_share, 1)});
   }
+  std::vector<figures::Row> sizes = {{"TRAFFIC", "HOSTS FOR TODAY'S DEPTH", "FOR BASELINES ALONE"}};
+  const auto count = [](std::optional<int64_t> hosts) {
+    return hosts ? absl::StrCat(*hosts) : "none suffice";
+  };
+  for (const Forecast::Size& it : forecast.sizes)
+    sizes.push_back(
+        {absl::StrCat(it.traffic, " times"), count(it.for_todays_worth), count(it.for_baselines)});
   std::vector<figures::Row> purchases = {{"ONE MORE HOST", "WORTH/S", "FOR ITS COST"}};
   for (const Purchase& it : forecast.purchases)
     purchases.push_back(
         {it.region + "/" + it.hardware, Figure(it.worth_by_price), Figure(it.WorthPerCost())});
-  return absl::StrCat(Table("lrrrr", cases), "\n", Table("lrr", purchases), "\n",
-                      absl::StrJoin(forecast.assumptions, "\n"), "\n");
+  return absl::StrCat(Table("lrrrr", cases), "\n", forecast.sizes.empty() ? "" : Table("lrr", sizes) + "\n",
+                      Table("lrr", purchases), "\n", absl::StrJoin(forecast.assumptions, "\n"), "\n");
 }
 
 std::string ToJson(const Forecast& forecast) {
@@ -285,6 +345,13 @@ std::string ToJson(const Forecast& forecast) {
   for (const Forecast::Result& it : forecast.cases)
     json["cases"].push_back(
         {{"title", it.title}, {"worth", it.worth}, {"lanes", it.lanes}, {"refused_share", it.refused_share}});
+  const auto count = [](std::optional<int64_t> hosts) {
+    return hosts ? nlohmann::ordered_json(*hosts) : nlohmann::ordered_json();
+  };
+  for (const Forecast::Size& it : forecast.sizes)
+    json["sizes"].push_back({{"traffic", it.traffic},
+                             {"hosts_for_todays_depth", count(it.for_todays_worth)},
+                             {"hosts_for_baselines", count(it.for_baselines)}});
   for (const Purchase& it : forecast.purchases)
     json["purchases"].push_back(
         {{"class", it.hardware}, {"region", it.region}, {"worth", it.worth_by_price}, {"cost", it.cost}});

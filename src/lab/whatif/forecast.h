@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,8 +19,17 @@ struct Forecast {
     double refused_share = 0;
   };
 
+  // The fewest hosts, in today's mix of classes and regions, for some multiple of the traffic. A number is
+  // absent if a cap leaves no way to it.
+  struct Size {
+    double traffic = 1;
+    std::optional<int64_t> for_todays_worth;
+    std::optional<int64_t> for_baselines;
+  };
+
   std::vector<std::string> assumptions;
-  std::vector<Result> cases{};        // today's first
+  std::vector<Result> cases{};  // today's first
+  std::vector<Size> sizes{};
   std::vector<Purchase> purchases{};  // the most worth for its cost first
 };
 

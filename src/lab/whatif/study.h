@@ -10,11 +10,12 @@
 
 namespace tariff::lab::whatif {
 
-// As a user writes them. If all three lists are empty, one of each is asked.
+// As a user writes them. Without any question, a few common ones are asked.
 struct Questions {
   std::vector<std::string> bigger_models;  // SCORER:COST[:GAIN], as factors
   std::vector<std::string> hosts;          // [CLASS:]FACTOR
   std::vector<std::string> lost_regions;
+  std::vector<std::string> traffic;     // FACTOR, only of a decision log
   std::vector<std::string> host_costs;  // CLASS:AMOUNT, for every class or none
 };
 

@@ -166,6 +166,8 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
   // A spent fleet budget sets every region's price, also where the last plan left some allowance over.
   if (cap == Status::FLEET_BUDGET && fleet_spent) return cap;
   if (full_class) return Status::FULL_CLASS;
+  if (std::ranges::count(snapshot.plan().wanted_models(), region.name(), &wire::WantedModel::region) > 0)
+    return Status::SCARCE_MODEL;
   const bool forbids = std::ranges::any_of(snapshot.pipelines().all(), [](const PipelinePtr& it) {
     return std::ranges::any_of(it->table().scorers(), &wire::Policy::Scorer::disabled);
   });
@@ -261,8 +263,8 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   for (int index = 0; index < policy.regions_size(); ++index) {
     Status::Region& region = *status.mutable_regions(index);
     const Status::Limit limit = BindingLimit(snapshot, surveys[index], region, fleet_granted, fleet_spent);
-    const bool spare =
-        limit == Status::DEMAND || limit == Status::DISABLED_SCORERS || limit == Status::FULL_CLASS;
+    const bool spare = limit == Status::DEMAND || limit == Status::DISABLED_SCORERS ||
+                       limit == Status::FULL_CLASS || limit == Status::SCARCE_MODEL;
     region.set_limit(spare && view.change_age < kSettling ? Status::SETTLING : limit);
   }
   status.set_in_force(std::ranges::all_of(status.regions(), &Status::Region::in_force));

@@ -24,6 +24,8 @@ constexpr double kTollOfDeadline = 0.1;
 // The softness is of at least this share of what its dearest offer takes. A scarce pool's demand would
 // otherwise leap with a thousandth of its price, which Newton's method cannot follow.
 constexpr double kOfDearest = 0.5;
+// A seller is far cheaper than a product's mean from this many times.
+constexpr double kFarCheaper = 4;
 // A coarse segment is this much wider than a fine one, so its requests disagree that much more.
 constexpr double kCoarser = 4;
 // The weight of a region that the last plan did not use for a segment.
@@ -225,6 +227,8 @@ void Dual::Calibrate(const Vector& prices, double softness) {
   double paid = 0;
   double rate = 0;
   for (size_t bid = 0; bid < bids_.size(); ++bid) {
+    const int product = bids_[bid].product;
+    const double price = std::max(worth[product] / lanes[product], kNegligible * middle_price_);
     double cost_ms = 0;
     spreads_[bid] = 0;
     for (const Offers::Offer& offer : offers_.For(bid)) {
@@ -233,11 +237,11 @@ void Dual::Calibrate(const Vector& prices, double softness) {
       const double bought_ms =
           purchase.cost_ms +
           (offer.second < 0 ? 0 : purchase.second_cost_ms * prices[offer.second] / prices[offer.seller]);
-      cost_ms += bought_ms;
+      // The stake prices that at the product's mean, which would make it vast if the first seller is idle.
+      const double second_ms = bought_ms - purchase.cost_ms;
+      cost_ms += bought_ms - second_ms * std::max(0.0, 1 - kFarCheaper * prices[offer.seller] / price);
       spreads_[bid] = std::max(spreads_[bid], kOfDearest * prices[offer.seller] * bought_ms);
     }
-    const int product = bids_[bid].product;
-    const double price = std::max(worth[product] / lanes[product], kNegligible * middle_price_);
     stakes_[bid] = price * cost_ms / static_cast<double>(std::max<size_t>(offers_.For(bid).size(), 1));
     paid += bids_[bid].rate * stakes_[bid];
     rate += bids_[bid].rate;

@@ -259,7 +259,13 @@ Compute Pace::Fixed(ScorerKey key) const {
   return {tracker.fresh() ? host_.fixed() : tracker.fixed() * host_.factor()};
 }
 
+bool Pace::RunsAlone(ScorerKey key) const {
+  const Tracker& tracker = At(key).tracker;
+  return !tracker.fresh() && !tracker.stale() && tracker.at() > host_.at() + kSlowHostLapse;
+}
+
 float Pace::PlannedFactor(ScorerKey key) const {
+  if (RunsAlone(key)) return Factor(key);
   const Tracker& tracker = At(key).tracker;
   const auto or_prior = [](const Tracker& of, float factor) {
     return of.stale() && factor > kSlow ? 1 : factor;
@@ -276,6 +282,7 @@ Compute Pace::PlannedShareOfFixed(ScorerKey key) const {
 }
 
 Compute Pace::PlannedFixed(ScorerKey key) const {
+  if (RunsAlone(key)) return Fixed(key);
   const Compute most{host_.stale() ? kDearCallMs : host_.fixed()};
   return host_.stale() || At(key).tracker.stale() ? std::min(Fixed(key), most) : Fixed(key);
 }
@@ -291,7 +298,11 @@ std::optional<Compute> Pace::Scored(ScorerKey key, const Observation& call) {
   const Compute least{FewestScored(key, call.asked.amount, call.returned.amount)};
   const Compute implied = (Compute{Millis(call.took)} - Fixed(key)) / Of(key);
   if (least >= call.asked * kQuick || implied >= call.asked) return call.asked;
-  return least > Compute{} && implied <= least ? std::optional(least) : std::nullopt;
+  if (least == Compute{}) return std::nullopt;
+  if (implied <= least) return least;
+  // A ranker that returns only its best never shows more. Its wide calls alone tell items from the fixed
+  // part.
+  return most_returned < kQuick ? std::optional(call.asked) : std::nullopt;
 }
 
 // All the items' time is put down to those that were counted, so short lists lower nothing.

@@ -97,6 +97,10 @@ class Pace {
   Compute PlannedShareOfFixed(ScorerKey key) const;
   // The fixed part of a call that nobody shares.
   Compute PlannedFullCall(ScorerKey key) const { return PlannedFixed(key); }
+  // Such a call with its items, at the policy's estimate.
+  Compute PlannedCallOf(ScorerKey key, int items) const {
+    return PlannedFullCall(key) + ItemByPolicy(key) * (PlannedFactor(key) * static_cast<float>(items));
+  }
 
  private:
   // A Kalman filter on `took = factor * work + fixed`, in which both are steady but for rare jumps. Its state
@@ -187,6 +191,9 @@ class Pace {
   Compute ItemByPolicy(ScorerKey key) const { return {At(key).item_cost_us * 1e-3F * At(key).stated}; }
   void BoundByCount(ScorerKey key, const Observation& call);
   float Factor(ScorerKey key) const { return host_.factor() * At(key).tracker.factor(); }
+  // Whether the scorer still runs though baselines have stopped, so that their stale figure is no guide to
+  // it.
+  bool RunsAlone(ScorerKey key) const;
   float PlannedFactor(ScorerKey key) const;
   Compute PlannedFixed(ScorerKey key) const;
 

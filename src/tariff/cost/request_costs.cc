@@ -211,11 +211,14 @@ void RequestCosts::OnOverdue(Duration ran) {
   line.timed = true;
 }
 
-void RequestCosts::Report(v1::Measured& measured) const {
+void RequestCosts::Report(v1::Measured& measured, bool in_full) const {
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     const bool known = callers_costs_ ? lines_[scorer].timed : Tried(scorer);
     const Compute item = known ? plan_.item[scorer] : lines_[scorer].doubted;
     measured.add_item_cost_us(item.amount / lines_[scorer].pace * 1e3F);
+    if (!in_full) continue;
+    measured.add_pace(lines_[scorer].pace);
+    measured.add_call_us(plan_.call[scorer].amount / lines_[scorer].discount * 1e3F);
   }
 }
 

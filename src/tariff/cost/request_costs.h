@@ -95,7 +95,8 @@ class RequestCosts {
   bool OnCall(const Scored& call);
   // The call that it last took has run this long, and will outlast it.
   void OnOverdue(Duration ran);
-  void Report(v1::Measured& measured) const;
+  // `in_full` adds this host's own figures.
+  void Report(v1::Measured& measured, bool in_full) const;
 
   // Whether any scorer is being probed.
   bool probes() const { return probes_; }

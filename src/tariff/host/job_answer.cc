@@ -96,7 +96,7 @@ int Job::Answer(v1::Answer& answer) {
   if (std::string warning = answer.warning().empty() ? Warning() : ""; !warning.empty())
     answer.set_warning(std::move(warning));
   answer.set_depth(catalog().depths()[concluded_].name);
-  if (sampled_ || costs_.callers_costs()) costs_.Report(*answer.mutable_measured());
+  if (sampled_ || costs_.callers_costs()) costs_.Report(*answer.mutable_measured(), sampled_);
   if (sampled_ && !resumed()) MeasureQuality(*answer.mutable_measured());
   if (explanation_) Explain(concluded_, *answer.mutable_explanation() = *explanation_);
   if (candidate_) MarkCandidatesNames(pipeline_, answer);

@@ -182,6 +182,7 @@ bool MeteredLanes::Hold(Time now, const std::shared_ptr<Job>& job, int scorer, D
 
 void MeteredLanes::SetDeadline(Duration deadline) {
   longest_lease_ = LongestLease(deadline);
+  tolerance_.SetDeadline(deadline);
   for (State& state : states_) {
     state.pacer.SetDeadline(deadline);
     state.whole_pacer.SetDeadline(deadline);
@@ -189,7 +190,8 @@ void MeteredLanes::SetDeadline(Duration deadline) {
 }
 
 Time MeteredLanes::OverdueAt(const Running& running) const {
-  return running.start + Times(running.limit + 4 * running.item, 1 / Duty(duty_at_));
+  const Duration usual = Times(running.limit + 4 * running.item, 1 / Duty(duty_at_));
+  return running.start + std::max(usual, running.limit + tolerance_.At(running.start));
 }
 
 Duration MeteredLanes::RoomForBound(Time now, const State& state, const Wish& wish, Duration run) {
@@ -441,6 +443,7 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
     NoteDuty(now, now - state.running->start, took);
     overran_by_ = std::max(took - state.running->limit, Duration::zero());
     if (overran_by_ >= kLeastOverrun) overran_at_ = now;
+    if (!result.front().failed) tolerance_.OnCallEnd(now, overran_by_);
     if (!interruptible()) NoteOverrun(now, *state.running, took);
     if (interruptible() && took > kLeastOverrun + state.running->item * result.front().scored * kFarSlower)
       slowed_at_ = now;

@@ -10,6 +10,7 @@
 #include "tariff/host/headroom.h"
 #include "tariff/host/job.h"
 #include "tariff/host/lanes.h"
+#include "tariff/host/tolerance.h"
 
 namespace tariff {
 
@@ -273,6 +274,7 @@ class MeteredLanes {
   // What the last call of baselines needed.
   Duration baseline_room_{};
   Headroom headroom_;
+  Tolerance tolerance_;
   BoundRoom bound_room_;
   SlowSpell slow_spell_;
   Time changed_at_;

@@ -78,7 +78,11 @@ void ProductShelf::Describe(Time now, ProductId id, wire::HostLoad& load) const 
   load.set_layout(product.pipeline->id());
   load.set_failing_depths(scheduler_.failing().Withdrawn(now, product.pipeline->catalog(), pace.keys()));
   load.mutable_pace()->Reserve(static_cast<int>(pace.keys().size()));
-  if (calls_cost) load.mutable_call_ms()->Reserve(load.pace().Capacity());
+  if (calls_cost) {
+    load.mutable_call_ms()->Reserve(load.pace().Capacity());
+    const Stage& first = product.pipeline->catalog().depths()[kBaseline].stages.front();
+    load.set_baseline_call_ms(pace.PlannedCallOf(pace.keys()[first.scorer], first.items).amount);
+  }
   for (size_t index = 0; index < pace.keys().size(); ++index) {
     const ScorerKey scorer = pace.keys()[index];
     load.add_pace(pace.PlannedOf(scorer));

@@ -18,8 +18,13 @@ void Join(const v1::Answer& first, const Splits::Head& head, v1::Answer& answer)
     v1::Measured measured = first.measured();
     for (int scorer = 0;
          scorer < std::min(measured.item_cost_us_size(), answer.measured().item_cost_us_size()); ++scorer) {
-      if (scorer < kMaxScorers && !Has(head.scorers, scorer))
-        measured.set_item_cost_us(scorer, answer.measured().item_cost_us(scorer));
+      if (scorer >= kMaxScorers || Has(head.scorers, scorer)) continue;
+      const auto take = [scorer](const auto& second, auto& joined) {
+        if (scorer < std::min(second.size(), joined.size())) joined[scorer] = second[scorer];
+      };
+      take(answer.measured().item_cost_us(), *measured.mutable_item_cost_us());
+      take(answer.measured().pace(), *measured.mutable_pace());
+      take(answer.measured().call_us(), *measured.mutable_call_us());
     }
     *answer.mutable_measured() = std::move(measured);
   }

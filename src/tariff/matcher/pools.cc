@@ -106,7 +106,7 @@ bool Pools::Unplace(Host& host) {
     if (at == products_[index].size()) continue;
     SetFailing({}, products_[index][at], host.place, 0);
     std::vector<float>& stated = figures_[index][at].stated;
-    const ptrdiff_t width = 2 * std::ssize(products_[index].catalog().scorers());
+    const auto width = static_cast<ptrdiff_t>(figures_[index][at].width());
     if (host.place * width < std::ssize(stated)) std::fill_n(stated.begin() + host.place * width, width, 0.F);
   }
   if (--pools_[pool].size > 0) return false;
@@ -245,7 +245,7 @@ void Pools::OnLoad(Time now, HostId id, const wire::HostLoad& load, uint64_t spe
       !std::ranges::all_of(load.pace(), [](float pace) { return pace > 1e-12F && pace < 1e12F; })) {
     return;
   }
-  const size_t width = 2 * static_cast<size_t>(scorers);
+  const size_t width = figures.width();
   figures.surveyed = false;
   figures.stated.resize(pools_[host.pool].hosts.size() * width);
   for (int scorer = 0; scorer < scorers; ++scorer) {
@@ -253,8 +253,19 @@ void Pools::OnLoad(Time now, HostId id, const wire::HostLoad& load, uint64_t spe
     figures.stated[host.place * width + scorers + scorer] =
         scorer < load.call_ms_size() ? Sane(load.call_ms(scorer), 1e4F) : 0;
   }
-  const int base = figures.baseline_scorer;
-  if (host.GoesBy(figures.product)) View(id).speed = stock.pace[base] / load.pace(base);
+  figures.stated[host.place * width + width - 1] = Sane(load.baseline_call_ms(), 1e4F);
+  if (host.GoesBy(figures.product)) View(id).speed = figures.SpeedAt(host.place, stock);
+}
+
+// A slow host gets only baselines. Calls of one size do not show which part is slow, so it may have put all
+// down to the fixed part.
+float Pools::Figures::SpeedAt(int place, const Stock& stock) const {
+  const float pace = At(place, baseline_scorer);
+  if (pace == 0) return 1;
+  const float by_items = stock.pace[baseline_scorer] / pace;
+  const float call_ms = At(place, 2 * scorers);
+  return baseline_call_ms > 0 && call_ms > baseline_call_ms ? std::min(by_items, baseline_call_ms / call_ms)
+                                                            : by_items;
 }
 
 void Pools::Charge(Time now, const Match& match, const Pipeline& pipeline) {
@@ -320,8 +331,7 @@ void Pools::Survey(Time now) {
       std::erase_if(stock.failing,
                     [&](const Stock::Failing& failing) { return now > failing.stated_at + kFailureLapses; });
       if (std::exchange(figures.surveyed, true)) continue;
-      figures.stated.resize(pools_[stock.pool].hosts.size() * 2 *
-                            products_[index].catalog().scorers().size());
+      figures.stated.resize(pools_[stock.pool].hosts.size() * figures.width());
       Survey(*products_[index].pipeline, stock, figures, witnesses[stock.pool]);
       news = true;
     }
@@ -331,29 +341,29 @@ void Pools::Survey(Time now) {
   SumUp();
 }
 
-void Pools::Survey(const Pipeline& pipeline, Stock& stock, const Figures& figures,
-                   std::span<const int> witnesses) {
+void Pools::Survey(const Pipeline& pipeline, Stock& stock, Figures& figures, std::span<const int> witnesses) {
   const Pool& pool = pools_[stock.pool];
   const int hardware = pool.hardware.value_or(0);
-  const int scorers = pipeline.catalog().scorer_count();
-  const int base = BaselineScorer(pipeline.catalog());
-  const auto stated = [&](int place, int column) { return figures.stated[place * 2 * scorers + column]; };
+  const auto median = [&](int column, float otherwise) {
+    return Median(
+        witnesses, [&](int place) { return figures.At(place, column); }, otherwise);
+  };
+  const int base = figures.baseline_scorer;
   const float stated_base = 1 / pipeline.Speed(hardware, base);
-  const float base_pace = Median(
-      witnesses, [&](int place) { return stated(place, base); }, stated_base);
-  for (int scorer = 0; scorer < scorers; ++scorer) {
+  const float base_pace = median(base, stated_base);
+  for (int scorer = 0; scorer < figures.scorers; ++scorer) {
     const auto ratio = [&](int place) {
-      return stated(place, base) > 0 ? stated(place, scorer) / stated(place, base) : 0;
+      return figures.At(place, base) > 0 ? figures.At(place, scorer) / figures.At(place, base) : 0;
     };
     stock.pace[scorer] =
         base_pace *
         (scorer == base ? 1 : Median(witnesses, ratio, 1 / pipeline.Speed(hardware, scorer) / stated_base));
-    stock.call[scorer] = {Median(
-        witnesses, [&](int place) { return stated(place, scorers + scorer); }, 0)};
+    stock.call[scorer] = {median(figures.scorers + scorer, 0)};
   }
+  figures.baseline_call_ms = median(2 * figures.scorers, 0);
   for (int place = 0; place < std::ssize(pool.hosts); ++place) {
     if (const std::optional<HostId> id = pool.hosts[place]; id && At(*id).GoesBy(figures.product))
-      View(*id).speed = stated(place, base) > 0 ? base_pace / stated(place, base) : 1;
+      View(*id).speed = figures.SpeedAt(place, stock);
   }
 }
 

@@ -144,9 +144,16 @@ class Pools {
     ProductId product{};
     int scorers = 0;
     int baseline_scorer = 0;
-    // By place, each scorer's pace and then each one's call. A host that has said nothing has paces of 0.
+    // By place: each scorer's pace, each one's call, and a whole call of the baseline. A host that has said
+    // nothing has 0.
     std::vector<float> stated{};
+    // The median of that whole call.
+    float baseline_call_ms = 0;
     bool surveyed = false;
+
+    size_t width() const { return 2 * static_cast<size_t>(scorers) + 1; }
+    float At(int place, int column) const { return stated[place * width() + column]; }
+    float SpeedAt(int place, const Stock& stock) const;
   };
 
   template <class Self>
@@ -165,7 +172,7 @@ class Pools {
   ProductView ViewOf(const PipelinePtr& pipeline) const;
   // The places of the hosts whose figures count.
   std::vector<int> Witnesses(const Pool& pool) const;
-  void Survey(const Pipeline& pipeline, Stock& stock, const Figures& figures, std::span<const int> witnesses);
+  void Survey(const Pipeline& pipeline, Stock& stock, Figures& figures, std::span<const int> witnesses);
   void SumUp();
   bool Works(HostId id) const;
   void DescribeClass(const Market& market, wire::CellReport::Pool& report) const;

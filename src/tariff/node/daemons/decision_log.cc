@@ -16,6 +16,18 @@ namespace fs = std::filesystem;
 
 constexpr int kFormat = 1;
 
+// Of the scorers that ran.
+void AddCosts(const Catalog& catalog, const v1::Measured& measured, nlohmann::ordered_json& line) {
+  for (int scorer = 0; scorer < std::min(measured.item_cost_us_size(), catalog.scorer_count()); ++scorer) {
+    if (!(measured.item_cost_us(scorer) > 0)) continue;
+    const std::string& name = catalog.scorers()[scorer].name;
+    line["item_cost_us"][name] = measured.item_cost_us(scorer);
+    if (scorer >= std::min(measured.pace_size(), measured.call_us_size())) continue;
+    line["pace"][name] = measured.pace(scorer);
+    line["call_us"][name] = measured.call_us(scorer);
+  }
+}
+
 void AddReasons(const Decision& decision, nlohmann::ordered_json& line) {
   const wire::Study& study = decision.work.study();
   line["model"] = study.model();
@@ -112,11 +124,7 @@ void DecisionLog::Write(const Decision& decision) {
   if (answer.has_quality()) line["quality"] = answer.quality();
   if (answer.measured().has_baseline_quality())
     line["baseline_quality"] = answer.measured().baseline_quality();
-  for (int scorer = 0;
-       scorer < std::min(answer.measured().item_cost_us_size(), decision.catalog.scorer_count()); ++scorer) {
-    if (const float cost = answer.measured().item_cost_us(scorer); cost > 0)
-      line["item_cost_us"][decision.catalog.scorers()[scorer].name] = cost;
-  }
+  AddCosts(decision.catalog, answer.measured(), line);
   if (answer.first_stages() > 0) {
     line["first_host"] = answer.first_host();
     line["first_stages"] = answer.first_stages();

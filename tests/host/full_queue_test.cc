@@ -28,6 +28,20 @@ TEST_F(FullQueue, TheLeastValuableDepthGivesWayToABaseline) {
   EXPECT_GT(scheduler_->size(), 4000);
 }
 
+TEST_F(FullQueue, APatientBaselineGivesWayToAnUrgentOne) {
+  deadline_ms_ = 60'000;
+  item_us_ = {{"light", 300}};
+  Start(1, R"(scorers.light.item_cost_us = 300
+              depths.base = { stages = [{ light = 10 }], quality = 1 })");
+  for (int request = 0; request < 4096; ++request) Admit();
+  const uint64_t patient = Admit();
+  const uint64_t urgent = Admit([](wire::Work& work) { work.set_time_left_us(180'000); });
+  RunFor(FromMillis(20));
+  EXPECT_EQ(outcomes_[urgent], "base");
+  EXPECT_EQ(outcomes_[patient], "TOO_MANY_REQUESTS");
+  EXPECT_THAT(recorded_, testing::SizeIs(2));
+}
+
 TEST(Runs, AnAnswerIsForgottenWhenItIsDueThoughAnEarlierOneIsNot) {
   Runs runs;
   const auto at = [](int second) { return Time(std::chrono::seconds(second)); };

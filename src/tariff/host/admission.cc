@@ -39,6 +39,14 @@ std::shared_ptr<Job> LeastWorthDepth(std::span<const std::shared_ptr<Job>> jobs)
   return least != nullptr ? *least : nullptr;
 }
 
+// Of a full queue: the job that gives its place to `newcomer`. Depth goes first, and then the baseline that
+// can wait longest. May be null.
+std::shared_ptr<Job> GivesWay(const JobQueue& jobs, const Job& newcomer) {
+  if (std::shared_ptr<Job> deep = LeastWorthDepth(jobs.all())) return deep;
+  const std::shared_ptr<Job>& last = jobs.all().back();
+  return last->due() > newcomer.due() ? last : nullptr;
+}
+
 }  // namespace
 
 void Scheduler::NoteBaseline(Time now, Compute cost) {
@@ -104,8 +112,7 @@ void Scheduler::WithdrawFailing(Time now, Job& job) {
 }
 
 void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool trial) {
-  const JobPtr gives_way =
-      jobs_.size() >= kMaxJobs && !job->resumed() ? LeastWorthDepth(jobs_.all()) : nullptr;
+  const JobPtr gives_way = jobs_.size() >= kMaxJobs && !job->resumed() ? GivesWay(jobs_, *job) : nullptr;
   const bool full = !hung_ && jobs_.size() >= kMaxJobs && !gives_way;
   if (hung_ || full || !ProbePriors(now, *job)) {
     // A ranker that hangs may only have stalled, so the request is worth sending again.
@@ -128,7 +135,9 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
   if (const std::optional<Ledger::Refusal> why = Misfit(now, *job, may_bounce)) {
     Refuse(now, std::move(job), *why);
   } else {
-    if (gives_way) {
+    if (gives_way && !gives_way->has_baseline()) {
+      Refuse(now, gives_way, {.reason = v1::Refusal::TOO_MANY_REQUESTS});
+    } else if (gives_way) {
       ++totals_.cuts;
       gives_way->Stop(v1::Explanation::PRICE);
       Leave(now, {gives_way});

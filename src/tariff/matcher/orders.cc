@@ -4,6 +4,7 @@
 
 #include "tariff/matcher/probe_match.h"
 #include "tariff/matcher/soonest.h"
+#include "tariff/mesh/open_limit.h"
 #include "tariff/mesh/tenant_load.h"
 
 namespace tariff {
@@ -109,8 +110,9 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
   order.margin = std::min(Duration(work.margin_us()), longest_deadline_);
   order.grace = std::min(Duration(work.grace_us()), longest_deadline_);
   order.layout = work.layout();
-  if (size() > kMaxOpen) order.reason = v1::Refusal::TOO_MANY_REQUESTS;
-  if (size() > kMaxOpen || !trusted || !in_policy_ || time_left + order.grace <= Duration::zero()) {
+  const bool full = size() > OpenLimitFor(time_left, kMaxOpen);
+  if (full) order.reason = v1::Refusal::TOO_MANY_REQUESTS;
+  if (full || !trusted || !in_policy_ || time_left + order.grace <= Duration::zero()) {
     dispatcher_.Finish(now, order);
     return nullptr;
   }

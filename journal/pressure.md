@@ -1,5 +1,7 @@
 # A price on Tariff's own processor time
 
+[Admission](admission.md) has since replaced this controller.
+
 ## The problem
 
 250 hosts at 12,500 requests a second use about 4.4 cores. Held to three, two and one, ca59129 served about a fifth, a tenth and nothing. We expected

@@ -1,6 +1,4 @@
 // The route between the gateways and their only cell becomes longer, and still leaves ample time.
-#include <gtest/gtest-spi.h>
-
 #include "failures/trial.h"
 
 namespace tariff::lab {
@@ -32,10 +30,10 @@ TEST(LongerRoute, IsNotTakenForALackOfProcessorTime) {
   }
 }
 
-TEST(KnownBug, ALongerRouteCostsAnswersUntilItIsRecognised) {
+TEST(LongerRoute, CostsNoAnswersWhileItIsBeingRecognised) {
   Trial trial(Script(6s, kQuiet));
   LengthenAt3s(trial, 50ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(3500ms), 0), "Unanswered");
+  EXPECT_EQ(trial.Unanswered(3500ms), 0);
 }
 
 }  // namespace

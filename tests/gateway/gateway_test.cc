@@ -169,6 +169,19 @@ TEST_F(OneGateway, InALastingOverloadNoPlainCallIsBegunWithMostOfItsTimeGone) {
   EXPECT_THAT(works_, SizeIs(1));
 }
 
+TEST_F(OneGateway, APatientFloodLeavesPlacesForAnUrgentRequest) {
+  products_.set_deadline_ms(60'000);
+  Change(kWide);
+  const LinkId batch = Connect();
+  for (size_t request = 0; request < GatewayConfig().max_in_flight; ++request) Ask(batch);
+  EXPECT_EQ(responses_[batch].at(0).refusal().reason(), v1::Refusal::TOO_MANY_REQUESTS);
+  works_.clear();
+  v1::RankRequest urgent;
+  urgent.set_time_left_us(180'000);
+  Ask(Connect(), urgent);
+  EXPECT_THAT(works_, SizeIs(1));
+}
+
 TEST_F(OneGateway, AFirstAnswerIsPassedOnWithinTheCallersGrace) {
   v1::RankRequest request;
   request.set_provisional(true);

@@ -4,75 +4,95 @@
 #include <cmath>
 #include <map>
 
+#include "tariff/economy/random.h"
 #include "tariff/gateway/streams.h"
 
 namespace tariff {
 namespace {
 
-constexpr Time kNow{std::chrono::seconds(100)};
+using namespace std::chrono_literals;
 
+// The gateway refuses what stands below 0.25, and its callers keep back what they are told to.
 class Shedding : public testing::Test, public Network {
  protected:
-  Shedding() { streams_.Announce(kNow, {.serving = true, .shed_share = 0.25}); }
+  struct Source {
+    LinkId link{};
+    float lowest = 0;
+    float highest = 0;
+    std::string surface{};
+    int a_millisecond = 1;
+  };
 
-  // Sends 64 requests, whose values and ranks rise evenly.
-  void Call(LinkId link, float lowest_rank, float highest_rank, const std::string& surface = "") {
-    for (int at = 0; at < 64; ++at)
-      CallOnce(link, at, std::lerp(lowest_rank, highest_rank, static_cast<float>(at) / 63), surface);
+  Shedding() { streams_.Announce(now_, {.serving = true, .sheds = true}); }
+
+  void Run(const std::vector<Source>& sources) {
+    for (const Time end = now_ + 3s; now_ < end; now_ += 1ms) {
+      for (const Source& source : sources) {
+        for (int request = 0; request < source.a_millisecond; ++request) Offer(source);
+      }
+    }
   }
-  void CallOnce(LinkId link, double value, float rank, const std::string& surface) {
+  void Offer(const Source& source) {
+    const auto rank = static_cast<float>(ranks_.Next());
+    if (rank < Told(source.link, source.surface)) return;
     wire::Message message;
     message.mutable_call()->set_provisional(true);
-    message.mutable_call()->set_value(value);
-    message.mutable_call()->set_surface(surface);
-    streams_.OnRequest(kNow, link, message);
-    streams_.OnRanked(kNow, link, message.call(), rank);
+    message.mutable_call()->set_surface(source.surface);
+    streams_.OnRequest(now_, source.link, message);
+    const bool refused = std::lerp(source.lowest, source.highest, rank) < 0.25;
+    streams_.OnJudged(now_, source.link, message.call(), {refused ? -1.F : 0.F, 50ms, /*rank=*/0.5});
   }
-  float AfterAPing(LinkId link, Time now = kNow) {
-    streams_.OnPing(now, link, {}, {});
-    return told_[link];
+  float Told(LinkId link, const std::string& surface = "") {
+    for (const v1::ShedShares::Kind& kind : told_[link].shed_shares().kinds()) {
+      if (kind.surface() == surface) return kind.share();
+    }
+    return told_[link].has_shed_shares() ? 0 : told_[link].shed_share();
+  }
+  float AfterAPing(LinkId link) {
+    streams_.OnPing(now_, link, {}, {});
+    return told_[link].shed_share();
   }
 
   LinkId Dial(const std::string& /*address*/) override { return {}; }
-  void Send(LinkId link, wire::Message&& message) override {
-    told_[link] = message.response().pulse().shed_share();
-  }
+  void Send(LinkId link, wire::Message&& message) override { told_[link] = message.response().pulse(); }
   void SendState(LinkId /*link*/, const SnapshotPtr& /*snapshot*/) override {}
   void Close(LinkId /*link*/) override {}
 
-  std::map<LinkId, float> told_;
+  Time now_{100s};
+  EvenSequence ranks_{1};
+  std::map<LinkId, v1::Pulse> told_;
   Streams streams_{*this};
 };
 
+// Of what a caller sends, a twentieth is left for the gateway to refuse.
+constexpr double kHalfLessSurplus = 1 - 0.5 * 1.05;
+
 TEST_F(Shedding, EachCallerKeepsBackOnlyWhatTheGatewayWouldRefuse) {
-  Call(LinkId{1}, 0.9, 1);
-  Call(LinkId{2}, 0, 0.5);
-  Call(LinkId{3}, 0, 0.1);
+  Run({{LinkId{1}, 0.9, 1}, {LinkId{2}, 0, 0.5, "", 10}, {LinkId{3}, 0, 0.1}});
   EXPECT_NEAR(AfterAPing(LinkId{1}), 0, 1e-4);
-  EXPECT_NEAR(AfterAPing(LinkId{2}), 0.5, 0.02);
-  EXPECT_FLOAT_EQ(told_[LinkId{3}], 0.95) << "it is told unasked, and some always come";
-  EXPECT_NEAR(AfterAPing(LinkId{3}, kNow + kWindow), 0, 1e-4) << "its values may have changed";
+  EXPECT_NEAR(AfterAPing(LinkId{2}), kHalfLessSurplus, 0.02);
+  EXPECT_FLOAT_EQ(Told(LinkId{3}), 0.98) << "it is told unasked, and some always come";
+  now_ += kWindow;
+  EXPECT_NEAR(AfterAPing(LinkId{3}), 0, 1e-4) << "its values may have changed";
 }
 
 TEST_F(Shedding, ACallerKeepsBackNoLowValueThatItsSurfaceMakesHigh) {
-  for (int at = 0; at < 32; ++at) {
-    CallOnce(LinkId{1}, 1, 0.9, "checkout");
-    CallOnce(LinkId{1}, 2, 0.1, "feed");
-    CallOnce(LinkId{2}, 3, 0.9, "checkout");
-    CallOnce(LinkId{2}, 2, 0.1, "feed");
-  }
-  EXPECT_NEAR(AfterAPing(LinkId{1}), 0, 1e-4);
-  EXPECT_NEAR(AfterAPing(LinkId{2}), 0.5, 0.02);
+  streams_.SetWeighted(true);
+  Run({{LinkId{1}, 0.9, 0.9, "checkout"}, {LinkId{1}, 0, 0.5, "feed", 10}});
+  EXPECT_NEAR(AfterAPing(LinkId{1}), 0, 1e-4) << "for a caller that knows no kinds";
+  EXPECT_EQ(Told(LinkId{1}, "checkout"), 0);
+  EXPECT_NEAR(Told(LinkId{1}, "feed"), kHalfLessSurplus, 0.02);
 }
 
 TEST(ShedShare, AFloodOfOneKindHasNoOtherKindKeptBack) {
   ShedShare share;
+  Time now(100s);
   v1::RankRequest request;
   request.set_surface("feed");
-  share.Add(kNow, request, 0.9);
+  share.Add(now, request, {0, 50ms}, true);
   request.set_surface("bulk");
-  for (int flood = 0; flood < 500; ++flood) share.Add(kNow, request, 0.1);
-  const v1::ShedShares told = share.ByKind(kNow, 0.25).value_or(v1::ShedShares());
+  for (int flood = 0; flood < 500; ++flood) share.Add(now += 100us, request, {-1, 50ms}, true);
+  const v1::ShedShares told = share.ByKind(now).value_or(v1::ShedShares());
   ASSERT_EQ(told.kinds_size(), 1);
   EXPECT_EQ(told.kinds(0).surface(), "bulk");
 }

@@ -1,7 +1,8 @@
 #include "tariff/gateway/calls.h"
 
+#include <bit>
+
 #include "tariff/economy/estimate.h"
-#include "tariff/mesh/longest_wait.h"
 #include "tariff/policy/reach.h"
 
 namespace tariff {
@@ -10,11 +11,10 @@ void Calls::Adopt(const SnapshotPtr& snapshot) {
   const RegionMoves moves(std::exchange(snapshot_, snapshot), *snapshot);
   home_ = snapshot->FindRegion(region_);
   dispatcher_.SetDeadline(snapshot->deadline());
-  if (missed_deadline_ < snapshot->pipelines().shortest_deadline() || missed_deadline_ > snapshot->deadline())
-    missed_deadline_ = snapshot->pipelines().shortest_deadline();
   standings_.Adopt(snapshot->policy());
+  plain_standings_.Adopt(snapshot->policy());
   if (!moves.any()) return;
-  moves.Carry(pressures_);
+  admission_.Follow(moves);
   moves.Carry(used_until_);
   parts_.tally.Follow(moves);
   dispatcher_.requests().ForEach([&](OpenRequest& request) {
@@ -25,7 +25,7 @@ void Calls::Adopt(const SnapshotPtr& snapshot) {
 
 Inquiry& Calls::Open(Time now, Time due, const Addressee& caller) {
   Inquiry& call = dispatcher_.Open<Inquiry>(due);
-  call.arrived = now;
+  call.arrived = opened_at_ = now;
   call.caller = caller;
   call.caller.call = call.id;
   if (!caller.provisional) plain_until_ = std::max(plain_until_, due);
@@ -35,29 +35,43 @@ Inquiry& Calls::Open(Time now, Time due, const Addressee& caller) {
 
 bool Calls::Sheds(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller,
                   const v1::RankRequest& request) {
-  if (call.caller.provisional) return false;
-  const float shed = Shed(now);
-  if (shed > 0) overloaded_until_ = now + kWindow;
-  if (now >= overloaded_until_ || !(request.value() >= 0 && request.value() <= kMaxValue)) return false;
+  admission_.OnArrival(now, call.claim);
+  if (!admission_.Binds(now) || !(request.value() >= 0 && request.value() <= kMaxValue)) return false;
+  const RegionSet regions = InReach(now, call, cells(now).HoldersOf(call.product));
+  if (regions == 0) return false;
   const std::string tenant = standings_.TenantOf(caller, pipeline.name(), request.surface());
-  call.rank = standings_.Add(tenant, WeightedValue(pipeline, OwnValue(*snapshot_, request)), true);
+  const float value = WeightedValue(pipeline, OwnValue(*snapshot_, request));
+  const bool kept_back = !call.caller.provisional && admission_.Sheds(now) &&
+                         plain_standings_.Add(tenant, value, true) < plain_share_.Of(now);
+  call.claim.rank = kept_back ? 0 : standings_.Add(tenant, value, true);
   call.ranked = true;
-  if (call.rank >= shed && call.waited <= LongestWaitInOverload(call.timeout, call.rank)) return false;
-  // Calls that are refused tell the pressure nothing.
-  overloaded_until_ = now + kWindow;
-  parts_.streams.OnRanked(now, call.caller.stream, request, call.rank);
-  call.reason = v1::Refusal::OVERLOADED;
-  return true;
+  // The plain callers' share may be due to other products, whose regions this one does not need.
+  const float enough = kept_back ? kAmpleRoom : 0;
+  float room = -1;
+  for (RegionSet left = regions; left != 0 && room <= enough; left &= left - 1)
+    room = std::max(room, admission_.Room(now, std::countr_zero(left), call.claim));
+  if (!kept_back) SteerCaller(now, call, request, room);
+  if (room < enough) call.reason = v1::Refusal::OVERLOADED;
+  return room < enough;
+}
+
+void Calls::SteerCaller(Time now, const Inquiry& call, const v1::RankRequest& request, float room) {
+  const ShedShare::Verdict verdict{room, admission_.deadline(), call.claim.rank};
+  const bool admitted = room >= 0;
+  float sent = 1;
+  if (!admitted || admission_.Sheds(now)) {
+    sent = call.caller.provisional ? parts_.streams.OnJudged(now, call.caller.stream, request, verdict)
+                                   : plain_share_.Add(now, request, verdict, /*by_kind=*/false).sent;
+  }
+  admission_.OnJudged(now, admitted, sent);
 }
 
 void Calls::Start(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller) {
   wire::Work& work = *call.message.mutable_work();
   std::string tenant = standings_.TenantOf(caller, pipeline.name(), work.request().surface());
-  const bool pressed = now < pressed_until_;
-  if (!call.ranked) call.rank = standings_.Add(tenant, work.value(), pressed || cells(now).AnyUnsteady());
-  // An experiment's value is not the caller's.
-  if (pressed && !work.study().holdout() && !work.study().has_explored_depth())
-    parts_.streams.OnRanked(now, call.caller.stream, work.request(), call.rank);
+  if (!call.ranked)
+    call.claim.rank =
+        standings_.Add(tenant, work.value(), admission_.Pressed(now) || cells(now).AnyUnsteady());
   if (!tenant.empty()) work.set_tenant(std::move(tenant));
   call.usage = &usage_.Of(pipeline, caller);
   // A matcher cannot tell a short request from one that a long way has left as little time.
@@ -66,20 +80,23 @@ void Calls::Start(Time now, Inquiry& call, const Pipeline& pipeline, const std::
   dispatcher_.Start(now, call);
 }
 
+RegionSet Calls::InReach(Time now, const Inquiry& call, const Holders::Product* product) {
+  CellMap& map = cells(now);
+  const auto reach = map.Strained(now) ? StrainedReach : PlannedReach;
+  const Duration trip = reach(dispatcher_.DeadlineOf(call), call.due - now - call.margin);
+  return map.Within(std::max(trip, map.Nearest(product))) & map.serving(product);
+}
+
 Peer* Calls::ByPlan(Time now, Inquiry& call, const CellMap::Timing& time) {
   CellMap& map = cells(now);
-  const Duration nearest = map.Nearest(time.product);
-  const auto reach = map.Strained(now) ? StrainedReach : PlannedReach;
-  const RegionSet usable =
-      map.Within(std::max(reach(dispatcher_.DeadlineOf(call), time.left - call.margin), nearest)) &
-      map.serving(time.product);
-  if (usable == 0 || nearest >= time.left) return nullptr;
+  const RegionSet usable = InReach(now, call, time.product);
+  if (usable == 0 || map.Nearest(time.product) >= time.left) return nullptr;
   parts_.router.Observe(now, map.turnouts());
   wire::Work& work = *call.message.mutable_work();
   const WarmProducts::Key key =
       parts_.warm.any() ? parts_.warm.KeyOf(work.request(), call.product) : WarmProducts::Key{};
   work.set_affinity(key.share < kBusyKey ? key.hash : 0);
-  return map.Pick(parts_.router.Route(now, work, usable, map.lost()), time, call.rank, key);
+  return map.Pick(parts_.router.Route(now, work, usable, map.lost()), time, call.claim.rank, key);
 }
 
 Peer* Calls::ForTrial(Time now, Inquiry& call, const Pipeline& pipeline) {
@@ -166,7 +183,7 @@ bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
   auto& call = static_cast<Inquiry&>(request);
   auto& matcher = static_cast<Peer&>(to);
   // Where requests are shed, the way is slow for its queues, which may have grown since it was measured.
-  const bool queues = pressures_.at(matcher.region).Shed(now) > 0;
+  const bool queues = admission_.Binds(now, matcher.region);
   const Duration time_left = call.due - now - (queues ? matcher.round_trip() : matcher.clock.UnchargedTrip());
   const auto untried = [&](const Peer& other) {
     return &other != &matcher && call.On(other.link) == nullptr;
@@ -176,12 +193,15 @@ bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
       Dispatcher::MayBounce(call) && call.On(matcher.link) == nullptr &&
       (cells(now).AnyRoom({time_left, rhythm, cells(now).HoldersOf(call.product)}, untried) ||
        (matcher.round_trip() < rhythm.pulse && MayBounceToCaller(now, call)));
+  LeaveWindow(now, call);
   call.region = matcher.region;
+  call.in_window = true;
+  admission_.OnSend(now, call.region);
   used_until_.at(matcher.region) = now + kInUseFor;
   if (call.attempts.empty()) parts_.tally.OnRouted(matcher.region);
   wire::Work& work = *call.message.mutable_work();
   work.set_retry(work.retry() || !call.attempts.empty());
-  work.set_baseline_only(call.rank < pressures_.at(matcher.region).Level(now));
+  work.set_baseline_only(call.claim.rank < admission_.Level(now, matcher.region));
   work.set_time_left_us((time_left - HopMargin(time_left)).count());
   work.set_sent_us(Stamp(now));
   work.set_margin_us((call.margin + matcher.lateness.get()).count());
@@ -217,19 +237,8 @@ void Calls::OnLastTry(Time now, OpenRequest& request) {
                                 /*struggling=*/false);
 }
 
-void Calls::NoteTransit(Time now, int region, Duration transit, Duration deadline) {
-  Pressure& pressure = pressures_.at(region);
-  pressure.Add(now, transit, deadline);
-  if (pressure.Level(now) > 0) pressed_until_ = now + kWindow;
-}
-
-float Calls::Shed(Time now) {
-  const RegionSet serving = now < pressed_until_ ? cells(now).serving() : 0;
-  float least = serving != 0 ? 1 : 0;
-  for (int region = 0; region < kMaxRegions; ++region) {
-    if (((serving >> region) & 1) != 0) least = std::min(least, pressures_.at(region).Shed(now));
-  }
-  return least;
+void Calls::LeaveWindow(Time now, Inquiry& call, bool missed) {
+  if (std::exchange(call.in_window, false) && call.region >= 0) admission_.OnEnd(now, call.region, missed);
 }
 
 void Calls::Expect(std::span<const uint64_t> ids) const {
@@ -246,10 +255,13 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   dispatcher_.OnHeard(now, matcher, reply.received(), Duration(reply.transit_us()));
   auto* call = static_cast<Inquiry*>(dispatcher_.requests().Find(reply.id()));
   const Duration waits = Duration(reply.transit_us()) + matcher.clock.waited() - matcher.clock.detour();
-  const Duration below = matcher.queueing.Of(now, waits, matcher.loss);
-  const Duration transit = std::max(below, Duration::zero()) + (call != nullptr ? call->waited : Duration{});
-  if (call == nullptr || !call->answered())
-    NoteTransit(now, matcher.region, transit, call != nullptr ? call->deadline : missed_deadline_);
+  const Duration below = std::max(matcher.queueing.Of(now, waits, matcher.loss), Duration::zero());
+  if (call == nullptr || !call->answered()) {
+    const Duration core_wait =
+        Duration(reply.core_wait_us()) + parts_.mesh.network().CoreWait(now, matcher.clock.waited());
+    admission_.OnReply(now, matcher.region, call != nullptr ? &call->claim : nullptr,
+                       {below, std::min(core_wait, below)});
+  }
   if (call == nullptr) return;
   if (reply.has_error()) return Reject(now, *call, reply.error());
   if (!reply.has_answer()) {
@@ -258,9 +270,9 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
     const bool full = stated == v1::Refusal::OVER_HARD_LIMIT;
     // Queues that a lack of processor time has built are no fault of the hosts' budget.
     if (reply.short_of_cores()) starved_cells_.Note(now, matcher);
-    const bool starved = reply.short_of_cores() ||
-                         (full && starved_cells_.Burden(now, matcher, parts_.mesh.peers())) ||
-                         transit > call->deadline / 3 || pressures_.at(matcher.region).Level(now) >= 1;
+    const bool starved =
+        reply.short_of_cores() || (full && starved_cells_.Burden(now, matcher, parts_.mesh.peers())) ||
+        call->claim.waited.whole + below > call->deadline / 3 || admission_.Level(now, matcher.region) >= 1;
     // Full hosts refuse at once. A request that has lost most of its time first has met a stall.
     if (full && (reply.under_limit() || call->due - now < call->timeout / 3)) call->stalled = true;
     const auto reason =
@@ -270,6 +282,7 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
                                  reply.casualties());
   }
   if (dispatcher_.OnAnswer(now, matcher, reply.id(), reply.provisional()) == nullptr) return;
+  LeaveWindow(now, *call);
   wire::Message message;
   // With no memory to hold a baseline in, it is the final answer.
   std::optional<Charge> memory =
@@ -310,9 +323,9 @@ void Calls::Finish(Time now, OpenRequest& request) {
   CellMap& map = cells(now);
   if (call.reason == v1::Refusal::NO_TIME && map.serving(map.HoldersOf(call.product)) == 0)
     call.reason = v1::Refusal::NO_HOST;
-  missed_deadline_ = call.deadline;
-  const bool starved = call.waited > call.deadline / 3 || pressures_.at(map.home()).Level(now) >= 1;
+  const bool starved = call.claim.waited.whole > call.deadline / 3 || admission_.Level(now, map.home()) >= 1;
   if (call.reason == v1::Refusal::NO_TIME && starved) call.reason = v1::Refusal::OVERLOADED;
+  LeaveWindow(now, call, /*missed=*/call.reason == v1::Refusal::OVERLOADED);
   v1::Refusal& refusal = *message.mutable_response()->mutable_refusal();
   refusal.set_queues_full(call.reason == v1::Refusal::OVER_HARD_LIMIT && call.stalled);
   refusal.set_reason(refusal.queues_full() ? v1::Refusal::NO_TIME : call.reason);
@@ -332,13 +345,15 @@ void Calls::Cancel(Time now, uint64_t id) {
   OpenRequest* request = dispatcher_.requests().Find(id);
   if (request == nullptr) return;
   const std::unique_ptr<OpenRequest> closed = dispatcher_.Close(*request);
-  const auto& call = static_cast<Inquiry&>(*closed);
+  auto& call = static_cast<Inquiry&>(*closed);
+  LeaveWindow(now, call);
   wire::Message message;
   message.mutable_response()->set_error("cancelled");
   parts_.streams.Respond(now, call.caller, !call.baseline, std::move(message));
 }
 
 void Calls::Respond(Time now, Inquiry& call, wire::Message&& message) {
+  LeaveWindow(now, call);
   v1::RankResponse& response = *message.mutable_response();
   if (response.has_answer())
     parts_.estimators.OnAnswer(call.product, call.message.work(), *response.mutable_answer(),

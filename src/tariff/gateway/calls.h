@@ -4,9 +4,9 @@
 #include <memory>
 #include <string>
 
+#include "tariff/gateway/admission.h"
 #include "tariff/gateway/cell_map.h"
 #include "tariff/gateway/estimators.h"
-#include "tariff/gateway/pressure.h"
 #include "tariff/gateway/standings.h"
 #include "tariff/gateway/starved_cells.h"
 #include "tariff/gateway/streams.h"
@@ -18,8 +18,9 @@ namespace tariff {
 
 struct Inquiry : OpenRequest {
   Time arrived;
-  // How long it lay unread in the gateway's own socket before that.
-  Duration waited{};
+  // Its rank is only worked out under pressure.
+  Admission::Request claim;
+  bool ranked = false;
   // As in `RankRequest`.
   Duration margin{};
   bool may_bounce = false;
@@ -34,11 +35,10 @@ struct Inquiry : OpenRequest {
   Split::Ticket ticket;
   // As in `RankResponse.product_deadline_us`.
   Duration told_deadline{};
-  // Of its value, from 0 to 1. Only worked out under pressure.
-  float rank = 1;
-  bool ranked = false;
   // Of the latest attempt. Negative without one, or if the policy no longer has it.
   int region = -1;
+  // It counts in that region's window.
+  bool in_window = false;
   // As its final reply states it.
   Duration lane_time{};
   // Set once it has started.
@@ -64,7 +64,7 @@ class Calls final : private Dispatcher::Hop {
 
   // The parts outlive it.
   Calls(Parts parts, std::string region, uint64_t seed)
-      : parts_(parts), region_(std::move(region)), standings_(seed) {}
+      : parts_(parts), region_(std::move(region)), standings_(seed), plain_standings_(seed + 2) {}
 
   void Adopt(const SnapshotPtr& snapshot);
   Dispatcher& dispatcher() { return dispatcher_; }
@@ -78,9 +78,8 @@ class Calls final : private Dispatcher::Hop {
 
   // Start, Reject or the dispatcher's Finish must follow.
   Inquiry& Open(Time now, Time due, const Addressee& caller);
-  // Whether it is a plain caller's, and among those that no region has the time for, or that have waited too
-  // long in such an overload. It is then not worth an estimate, and the dispatcher's Finish must follow. The
-  // library keeps such requests back itself.
+  // Whether it would wait too long for its value, in every region within its reach. It is then not worth an
+  // estimate, and the dispatcher's Finish must follow.
   bool Sheds(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller,
              const v1::RankRequest& request);
   void Start(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller);
@@ -91,9 +90,7 @@ class Calls final : private Dispatcher::Hop {
   void Expect(std::span<const uint64_t> ids) const;
   void OnReply(Time now, Peer& matcher, wire::Reply& reply);
 
-  const Pressure& pressure(int region) const { return pressures_.at(region); }
-  // The share of requests that no region has the processor time for.
-  float Shed(Time now);
+  const Admission& admission() const { return admission_; }
   // Whether it has lately sent work there.
   bool Uses(Time now, int region) const { return now < used_until_.at(region); }
   Usage& usage() { return usage_; }
@@ -101,6 +98,8 @@ class Calls final : private Dispatcher::Hop {
 
  private:
   static constexpr Duration kInUseFor = std::chrono::seconds(3);
+  // As in Admission::Room.
+  static constexpr float kAmpleRoom = 0.7F;
 
   Upstream* Choose(Time now, OpenRequest& request) override;
   bool Send(Time now, OpenRequest& request, Upstream& to) override;
@@ -112,24 +111,29 @@ class Calls final : private Dispatcher::Hop {
   void Warn(Time now, OpenRequest& request) override;
   void OnLastTry(Time now, OpenRequest& request) override;
   void Finish(Time now, OpenRequest& request) override;
+  bool crowded() const override { return parts_.cells.Strained(opened_at_); }
 
+  // What its caller keeps back follows the most `room` that any region had for it.
+  void SteerCaller(Time now, const Inquiry& call, const v1::RankRequest& request, float room);
+  // The regions that a first attempt may go to.
+  RegionSet InReach(Time now, const Inquiry& call, const Holders::Product* product);
   // The cell that the plan's shares name, or null if no region is near enough.
   Peer* ByPlan(Time now, Inquiry& call, const CellMap::Timing& time);
   // For a first attempt: a cell that has room and the model on trial, if the call is in a trial and there is
   // one.
   Peer* ForTrial(Time now, Inquiry& call, const Pipeline& pipeline);
-  bool Admits(Time now, const Inquiry& call, int region) const {
-    return call.rank >= pressures_.at(region).Shed(now);
+  bool Admits(Time now, const Inquiry& call, int region) {
+    return admission_.Room(now, region, call.claim) >= 0;
   }
+  void LeaveWindow(Time now, Inquiry& call, bool missed = false);
   // Its one attempt waits in a queue that moves, and no cell in reach has room. A copy through another
   // gateway would join such a queue too.
   bool OnlyWaitsItsTurn(Time now, const Inquiry& call);
   // Where processor time is too short for any depth, it is too short for copies.
   bool DeniesCopy(Time now, const Inquiry& call) const {
-    return call.region >= 0 && dispatcher_.IsQueued(call) && pressures_.at(call.region).Level(now) >= 1;
+    return call.region >= 0 && dispatcher_.IsQueued(call) && admission_.Level(now, call.region) >= 1;
   }
   bool MayBounceToCaller(Time now, const Inquiry& call);
-  void NoteTransit(Time now, int region, Duration transit, Duration deadline);
   void Respond(Time now, Inquiry& call, wire::Message&& message);
   CellMap& cells(Time now) { return parts_.cells.Refreshed(now); }
 
@@ -140,16 +144,16 @@ class Calls final : private Dispatcher::Hop {
   std::optional<int> home_;
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kRouters};
   Standings standings_;
+  // Plain callers keep nothing back, so the gateway first does that for them, as for one caller.
+  Standings plain_standings_;
+  ShedShare plain_share_;
   Usage usage_;
-  std::array<Pressure, kMaxRegions> pressures_;
+  Admission admission_;
   std::array<Time, kMaxRegions> used_until_{};
   StarvedCells starved_cells_;
-  // Of the last request that ended unanswered. A reply that comes after its request has ended is judged by
-  // it.
-  Duration missed_deadline_{};
-  Time pressed_until_ = kLongAgo;
-  Time overloaded_until_ = kLongAgo;
   Time plain_until_ = kLongAgo;
+  // Of the latest call.
+  Time opened_at_ = kLongAgo;
 };
 
 }  // namespace tariff

@@ -10,6 +10,7 @@
 #include "tariff/mesh/candidates.h"
 #include "tariff/mesh/cause.h"
 #include "tariff/mesh/far_links.h"
+#include "tariff/mesh/open_limit.h"
 #include "tariff/mesh/router_role.h"
 #include "tariff/mesh/spares.h"
 
@@ -146,7 +147,7 @@ void Gateway::OnVersion(Time now) {
   streams_.SetDeadlines(now, deadline_, estimators_.Deadlines());
   const wire::Policy& policy = snapshot()->policy();
   streams_.SetWeighted(!policy.shares().empty() || !policy.product_weights().empty() ||
-                       !policy.surface_weights().empty());
+                       !policy.surface_weights().empty() || snapshot()->pipelines().all().size() > 1);
   tally_.Adopt(now, snapshot()->pipelines());
   if (!home_) return Announce(now);
   router_->Adopt(now, snapshot(), *home_);
@@ -229,7 +230,7 @@ void Gateway::Announce(Time now) {
             .onward = regions == 0 || at_home || cells(now).HomeReturns() ? Duration{} : cells(now).Nearest(),
             .room = cells(now).TimeToRoom(),
             .lag = calls_.dispatcher().lag(),
-            .shed_share = calls_.Shed(now),
+            .sheds = calls_.admission().Sheds(now),
             .threads = config_.process ? config_.process->threads() : 1});
 }
 
@@ -280,14 +281,15 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   if (request->provisional() && shortest < deadline_) call.told_deadline = shortest;
   if (given == Duration::zero())
     return calls_.Reject(now, call, "no time is left: time_left_us must be above 0");
-  if (calls_.size() > config_.max_in_flight) call.reason = v1::Refusal::TOO_MANY_REQUESTS;
+  if (calls_.size() > OpenLimitFor(call.due - now, config_.max_in_flight))
+    call.reason = v1::Refusal::TOO_MANY_REQUESTS;
   if (stopping) call.reason = v1::Refusal::DRAINING;
   if (pipeline == nullptr || !home_ || call.reason != v1::Refusal::NO_TIME)
     return calls_.dispatcher().Finish(now, call);
 
   call.margin = std::min(Duration(request->margin_us()), deadline);
   if (keeps_time) call.grace = std::min(Duration(request->grace_us()), deadline - given);
-  call.waited = waited.here;
+  call.claim = {{waited.here, network().CoreWait(now, waited.here)}, deadline, call.timeout};
   if (calls_.Sheds(now, call, *pipeline, caller, *request)) return calls_.dispatcher().Finish(now, call);
   // Only a caller that keeps its own time asks again.
   call.waits = !keeps_time;
@@ -373,7 +375,7 @@ void Gateway::SendReport(Time now) {
   for (int region = 0; home_ && region < snapshot()->policy().regions_size(); ++region) {
     const std::string& name = snapshot()->policy().regions(region).name();
     if (((cells(now).serving() >> region) & 1) == 0) report.add_lost_regions(name);
-    if (const float level = calls_.pressure(region).Level(now); level > 0)
+    if (const float level = calls_.admission().Shortage(now, region); level > 0)
       (*report.mutable_pressure())[name] = level;
   }
   estimators_.FlushArms(now, report);
@@ -391,11 +393,8 @@ void Gateway::Collect(MetricSink& sink) const {
   estimators_.Collect(sink);
   sink.Counter("tariff_gateway_retries_total", "Requests sent to another matcher.",
                static_cast<double>(calls_.dispatcher().resends()));
-  for (int region = 0; home_ && region < snapshot()->policy().regions_size(); ++region) {
-    sink.Gauge(
-        "tariff_gateway_pressure", "Up to 1, the share of requests without depth for lack of processor time.",
-        calls_.pressure(region).Level(kept_up_at_), {{"to", snapshot()->policy().regions(region).name()}});
-  }
+  for (int region = 0; home_ && region < snapshot()->policy().regions_size(); ++region)
+    calls_.admission().Collect(sink, kept_up_at_, region, snapshot()->policy().regions(region).name());
 }
 
 }  // namespace

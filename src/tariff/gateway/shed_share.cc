@@ -2,77 +2,99 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
-#include <ranges>
+#include <utility>
 
 #include "tariff/economy/estimate.h"
-#include "tariff/economy/stable_hash.h"
 
 namespace tariff {
 namespace {
 
-constexpr size_t kRemembered = 64;
-constexpr size_t kMostKinds = 32;
-// In standard errors.
-constexpr float kChance = 2;
-constexpr float kLeast = 1e-6F;
+// Callers send this many for each that is admitted, so that the gateway has a choice, and notices room.
+constexpr double kSurplus = 1.05;
+constexpr double kRankWeight = 0.4;
+// A change takes some of a deadline to show, so only this much of the error is corrected in each, and in any
+// one review.
+constexpr double kGain = 0.5;
+// A review takes a quarter of a deadline, or of a second if it has fewer requests than this.
+constexpr int kFewRequests = 16;
 // Some always come, to show where the caller stands.
-constexpr float kMost = 0.95F;
+constexpr float kLeastSent = 0.02F;
+constexpr float kLeastShare = 1e-6F;
+constexpr size_t kMostKinds = 32;
 
 }  // namespace
 
-void ShedShare::Add(Time now, const v1::RankRequest& request, float rank) {
-  uint64_t hash = 0;
-  Absorb(hash, request.product());
-  Absorb(hash, request.surface());
-  const Entry entry{now, hash, request.value(), rank};
-  all_.Add(entry);
-  std::erase_if(kinds_, [&](const auto& kind) { return now - kind.second.at() >= kWindow; });
-  if (request.surface().size() > kMaxSurfaceBytes) return;
-  std::pair kind(request.product(), request.surface());
-  if (kinds_.size() < kMostKinds || kinds_.contains(kind)) kinds_[std::move(kind)].Add(entry);
+bool ShedShare::Throttle::Add(Time now, const Verdict& verdict) {
+  if (now - added_at_ >= kWindow) (*this = {}).reviewed_at_ = now;
+  added_at_ = now;
+  ++requests_;
+  ranks_ += verdict.rank;
+  if (verdict.room < 0) {
+    refused_at_ = now;
+  } else {
+    ++admitted_;
+    room_ += verdict.room;
+  }
+  const Duration elapsed = now - reviewed_at_;
+  const Duration deadline = std::min(verdict.deadline, kWindow);
+  if (elapsed < (requests_ < kFewRequests ? kWindow : deadline) / 4) return false;
+  const double requests = requests_;
+  // Busy processes empty their queues in turn, so one short wait means nothing.
+  const double room = admitted_ == requests_ && now > refused_at_ + deadline ? room_ / requests : 0;
+  const double error =
+      kSurplus * admitted_ / requests - 1 + 2 * std::pow(room, 3) + kRankWeight * (ranks_ / requests - 0.5);
+  const double gain = kGain * std::min(Seconds(elapsed) / Seconds(deadline), 1.0);
+  const auto sent = static_cast<float>(sent_ * std::exp(gain * error));
+  reviewed_at_ = now;
+  requests_ = admitted_ = 0;
+  room_ = ranks_ = 0;
+  const float before = std::exchange(sent_, std::clamp(sent, kLeastSent, 1.F));
+  return sent_ != before;
 }
 
-float ShedShare::Of(Time now, float shed) const { return all_.Share(now, shed); }
+ShedShare::Outcome ShedShare::Add(Time now, const v1::RankRequest& request, const Verdict& verdict,
+                                  bool by_kind) {
+  Throttle* throttle = &all_;
+  by_kind_ = by_kind;
+  if (by_kind) {
+    auto kind = std::ranges::find_if(kinds_, [&](const Kind& one) {
+      return one.product == request.product() && one.surface == request.surface();
+    });
+    if (kind == kinds_.end() && verdict.room < 0 && request.surface().size() <= kMaxSurfaceBytes) {
+      std::erase_if(kinds_, [&](const Kind& one) { return one.throttle.Idle(now); });
+      kind = kinds_.size() < kMostKinds
+                 ? kinds_.insert(kinds_.end(), {request.product(), request.surface(), {}})
+                 : kinds_.end();
+    }
+    if (kind == kinds_.end()) {
+      other_at_ = now;
+      return {};
+    }
+    throttle = &kind->throttle;
+  }
+  return {.sent = throttle->Sent(now), .moved = throttle->Add(now, verdict)};
+}
 
-std::optional<v1::ShedShares> ShedShare::ByKind(Time now, float shed) const {
-  if (shed == 0 || kinds_.empty()) return std::nullopt;
+float ShedShare::Of(Time now) const {
+  float sent = all_.Sent(now);
+  if (by_kind_) {
+    sent = kinds_.empty() || now - other_at_ < kWindow ? 1 : 0;
+    for (const Kind& kind : kinds_) sent = std::max(sent, kind.throttle.Sent(now));
+  }
+  return std::max(1 - sent, kLeastShare);
+}
+
+std::optional<v1::ShedShares> ShedShare::ByKind(Time now) const {
+  if (!by_kind_) return std::nullopt;
   v1::ShedShares shares;
-  for (const auto& [kind, latest] : kinds_) {
-    const float share = latest.Share(now, shed);
-    if (share <= kLeast) continue;
+  for (const Kind& kind : kinds_) {
+    if (kind.throttle.Sent(now) == 1) continue;
     v1::ShedShares::Kind& told = *shares.add_kinds();
-    told.set_product(kind.first);
-    told.set_surface(kind.second);
-    told.set_share(share);
+    told.set_product(kind.product);
+    told.set_surface(kind.surface);
+    told.set_share(1 - kind.throttle.Sent(now));
   }
   return shares;
-}
-
-void ShedShare::Latest::Add(const Entry& entry) {
-  if (entries_.size() < kRemembered) entries_.emplace_back();
-  entries_[count_++ % kRemembered] = entry;
-}
-
-float ShedShare::Latest::Share(Time now, float shed) const {
-  if (shed == 0) return 0;
-  auto fresh = entries_ | std::views::filter([&](const Entry& entry) { return now - entry.at < kWindow; });
-  // Kinds may stand in another order than their values. Then the caller must stop short of any that
-  // passes.
-  const bool mixed = std::ranges::adjacent_find(fresh, std::not_equal_to(), &Entry::kind) != fresh.end();
-  double passes = std::numeric_limits<double>::infinity();
-  float all = 0;
-  for (const Entry& entry : fresh) {
-    ++all;
-    if (mixed && entry.rank >= shed) passes = std::min(passes, entry.value);
-  }
-  const auto refused = std::ranges::count_if(
-      fresh, [&](const Entry& entry) { return entry.rank < shed && entry.value < passes; });
-  if (refused == 0) return kLeast;
-  // So few requests give only a rough share. For a caller like the others, the gateway's own is the better
-  // one.
-  const float own = static_cast<float>(refused) / all;
-  return std::abs(own - shed) < kChance * std::sqrt(shed * (1 - shed) / all) ? shed : std::min(own, kMost);
 }
 
 }  // namespace tariff

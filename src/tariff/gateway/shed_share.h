@@ -1,9 +1,7 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "tariff/economy/units.h"
@@ -11,39 +9,71 @@
 
 namespace tariff {
 
-// How much of one caller's requests a gateway would shed. The caller knows only its own values, and not where
-// they stand among the others', nor the policy's weights and shares.
+// The share of its requests that one caller should keep back, lowest value first, from a gateway that sheds.
+//
+// The caller knows only its own values, and the gateway sees only what is sent. So the share is steered by
+// what becomes of this caller's requests, as in the adaptive throttling of Google's SRE book:
+//
+//   error = kSurplus * share admitted - 1  +  2 * room^3  +  kRankWeight * (mean rank - 1/2)
+//   share sent *= exp(kGain * error * deadlines elapsed)
+//
+// By the first term it settles where the gateway refuses only the surplus, so nothing is shed twice. The
+// second ends it quickly once the queue has gone. The third moves room to the callers whose requests are
+// worth more.
 class ShedShare {
  public:
-  // `rank` is the request's among all of the gateway's, from 0 to 1.
-  void Add(Time now, const v1::RankRequest& request, float rank);
-  // The share that the caller may keep back, lowest value first, while ranks below `shed` are refused. It is
-  // above 0 whenever `shed` is, so that the caller knows of the queues.
-  float Of(Time now, float shed) const;
-  // The same for each product and surface apart. Nothing while none is shed, or none is known.
-  std::optional<v1::ShedShares> ByKind(Time now, float shed) const;
+  // What the gateway made of one request. These are as in Admission.
+  struct Verdict {
+    float room = 0;
+    Duration deadline{};
+    float rank = 0.5;
+  };
+  struct Outcome {
+    // The share of such requests that the caller has been asked to send.
+    float sent = 1;
+    // It should be told anew.
+    bool moved = false;
+  };
+
+  // `by_kind` is whether each product and surface needs a share of its own.
+  Outcome Add(Time now, const v1::RankRequest& request, const Verdict& verdict, bool by_kind);
+  // It is above 0, so that the caller knows of the queues. With several kinds, it is their least.
+  float Of(Time now) const;
+  // Nothing unless the last request was added by its kind.
+  std::optional<v1::ShedShares> ByKind(Time now) const;
 
  private:
-  struct Entry {
-    Time at;
-    size_t kind = 0;
-    double value = 0;
-    float rank = 0;
-  };
-  class Latest {
+  class Throttle {
    public:
-    void Add(const Entry& entry);
-    float Share(Time now, float shed) const;
-    Time at() const { return entries_[(count_ - 1) % entries_.size()].at; }
+    // Returns whether the share has moved.
+    bool Add(Time now, const Verdict& verdict);
+    // A caller's values may change, so what is a second old no longer counts.
+    float Sent(Time now) const { return now - added_at_ < kWindow ? sent_ : 1; }
+    bool Idle(Time now) const { return now - refused_at_ >= kWindow && Sent(now) == 1; }
 
    private:
-    std::vector<Entry> entries_;
-    size_t count_ = 0;
+    float sent_ = 1;
+    Time added_at_ = kLongAgo;
+    Time refused_at_ = kLongAgo;
+    // Since the last review.
+    Time reviewed_at_;
+    int requests_ = 0;
+    int admitted_ = 0;
+    float room_ = 0;
+    float ranks_ = 0;
+  };
+  struct Kind {
+    std::string product;
+    std::string surface;
+    Throttle throttle;
   };
 
-  Latest all_;
-  // By product and surface. A flood of one kind must not hide the others.
-  std::map<std::pair<std::string, std::string>, Latest> kinds_;
+  Throttle all_;
+  // Only those that have had a request refused.
+  std::vector<Kind> kinds_;
+  bool by_kind_ = false;
+  // When a request of any other kind last came.
+  Time other_at_ = kLongAgo;
 };
 
 }  // namespace tariff

@@ -1,7 +1,5 @@
 #include "tariff/gateway/streams.h"
 
-#include <cmath>
-
 #include "tariff/mesh/prefetch.h"
 
 namespace tariff {
@@ -9,8 +7,6 @@ namespace {
 
 // Smaller changes wait for the next pulse.
 constexpr Duration kWander = FromMillis(2);
-constexpr float kShedStep = 0.05F;
-constexpr uint64_t kRequestsAReview = 16;
 // Each takes a write, so this is about a twentieth of the thread's time.
 constexpr size_t kToldAtOnce = 64;
 constexpr Duration kTellingPeriod = FromMillis(16);
@@ -33,8 +29,7 @@ void Streams::Announce(Time now, const News& news) {
   if (news.serving == told_.serving && news.opening == told_.opening && news.threads == told_.threads &&
       std::chrono::abs(news.room - told_.room) < kWander &&
       std::chrono::abs(news.onward - told_.onward) < kWander && !LagHasMoved(told_.lag, news_.lag, rhythm_) &&
-      std::abs(news.shed_share - told_.shed_share) < kShedStep &&
-      (news.shed_share > 0 || told_.shed_share == 0))
+      news.sheds == told_.sheds)
     return;
   told_ = news_;
   TellAll(now);
@@ -105,13 +100,12 @@ Streams::Wait Streams::OnRequest(Time now, LinkId link, const wire::Message& mes
   return waited;
 }
 
-void Streams::OnRanked(Time now, LinkId link, const v1::RankRequest& request, float rank) {
+float Streams::OnJudged(Time now, LinkId link, const v1::RankRequest& request,
+                        const ShedShare::Verdict& verdict) {
   Stream& stream = Open(link, false);
-  if (!stream.place) return;
-  stream.shed_share.Add(now, request, rank);
-  if (stream.received % kRequestsAReview == 0 &&
-      std::abs(stream.shed_share.Of(now, news_.shed_share) - stream.told_shed_share) > 2 * kShedStep)
-    Pulse(now, stream, 0);
+  const ShedShare::Outcome outcome = stream.shed_share.Add(now, request, verdict, weighted_);
+  if (outcome.moved) Pulse(now, stream, 0);
+  return outcome.sent;
 }
 
 void Streams::OnOpen(const Addressee& caller, const OpenRequests& open) {
@@ -181,9 +175,8 @@ void Streams::Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse, uin
   pulse.set_opening(told_.opening);
   pulse.set_room_ms(static_cast<uint32_t>(Millis(told_.room)));
   pulse.set_lag_ms(Millis(news_.lag + (stream.timing ? stream.timing->link_lag.get() : Duration{})));
-  stream.told_shed_share = stream.shed_share.Of(now, news_.shed_share);
-  pulse.set_shed_share(stream.told_shed_share);
-  if (auto kinds = weighted_ ? stream.shed_share.ByKind(now, news_.shed_share) : std::nullopt)
+  if (news_.sheds) pulse.set_shed_share(stream.shed_share.Of(now));
+  if (auto kinds = news_.sheds ? stream.shed_share.ByKind(now) : std::nullopt)
     *pulse.mutable_shed_shares() = *std::move(kinds);
   pulse.set_deadline_us(deadline_.count());
   pulse.set_without_policy(edition_ == 0);

@@ -35,7 +35,8 @@ class Streams {
     Duration room{};
     // Beyond the gateway's own input.
     Duration lag{};
-    float shed_share = 0;
+    // Each stream is told a share of its own.
+    bool sheds = false;
     uint32_t threads = 1;
   };
 
@@ -50,7 +51,7 @@ class Streams {
 
   // The policy's, and the products' that differ from it. A change is announced.
   void SetDeadlines(Time now, Duration deadline, v1::Deadlines products);
-  // Whether weights or shares put requests in another order than their values.
+  // Whether products, weights or shares may put requests in another order than their values.
   void SetWeighted(bool weighted) { weighted_ = weighted; }
   // A few callers hear at once of a change that matters. Telling thousands would itself be a stall, so the
   // rest hear in turn, or with their next request or ping.
@@ -62,8 +63,8 @@ class Streams {
   Wait OnRequest(Time now, LinkId link, const wire::Message& message);
   // The least time that the link's caller gives a request, as its pings state, or zero.
   Duration ShortestTimeout(LinkId link) { return Open(link, false).shortest_timeout; }
-  // `rank` is where a request of that link stands in the order of shedding.
-  void OnRanked(Time now, LinkId link, const v1::RankRequest& request, float rank);
+  // For each request while the gateway sheds. Returns the share of such requests that its caller is to send.
+  float OnJudged(Time now, LinkId link, const v1::RankRequest& request, const ShedShare::Verdict& verdict);
   // Notes a call that a cancel with its tag would mean. It is among `open` until its final response.
   void OnOpen(const Addressee& caller, const OpenRequests& open);
   std::vector<uint64_t> CallsOf(LinkId link, uint64_t tag);
@@ -100,7 +101,6 @@ class Streams {
     // The last edition of the deadlines that it has heard.
     uint64_t edition = 0;
     ShedShare shed_share;
-    float told_shed_share = 0;
     // From its first call.
     std::optional<TaggedCalls> calls;
     // Its place in `pulsed_`.

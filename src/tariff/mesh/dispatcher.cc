@@ -336,6 +336,11 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
                       return peer == nullptr || IsDown(now, *peer, rhythm_);
                     });
   const auto affords = [&] {
+    // A machine that keeps stalling uses up the rest of a gateway's budget. Where cells have room, a copy
+    // feeds no queue, and may be a last chance as a hedge is.
+    if (kind_ == Peers::kRouters && request.message.has_work() && !down &&
+        now >= LastUseful(request) - RhythmOf(request).patience * 3 / 2 && !hop_.crowded())
+      return BudgetOf(request).Affords(Need::kLastChance);
     if (!down && troubled == nullptr && IsQueued(request)) return BudgetOf(request).AffordsForQueue();
     return BudgetOf(request).Affords(down ? Need::kPeerIsDown : Need::kPeerIsSilent);
   };

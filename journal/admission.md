@@ -1,0 +1,87 @@
+# Admitting by value from a window
+
+## The problem
+
+More load gave fewer answers. [Pressure](pressure.md) shed in proportion to the delay, so refusing half took a delay of 35 ms out of 50, and much of what gateways sent on expired.
+The share was applied by the caller and again by the gateway. One idle region out of reach turned callers' shedding off. And a stall counted as a shortage.
+
+## What was built
+
+| part | rule | replaces |
+| --- | --- | --- |
+| `Network::CoreWait` | Of each wait, only the part in which its reader was running or runnable counts as a lack of processor time. | transit as the measure |
+| `Pressure` | A PI controller on that wait sets the share without depth. | 16 constants, and the wary state |
+| `SendWindow` | Unanswered requests over the rate of replies give the next request's wait, without lag. | refusals by pressure |
+| `ShedShare` | Each caller's share is steered until the gateway refuses a twentieth of what it sends. The gateway does the same for plain callers. | one share for all, applied twice |
+
+The library's `Backlog` stays. It acts on a gateway's own socket before any news can come back. We did not measure without it.
+
+## How it was measured
+
+Real figures are from the fleet of `bench/small_fleet.py` on two cores. The machine was virtual and busy: the same build answered from 45,000 to 90,000 a second within minutes.
+So they can compare value, which hardly moved with that, and cannot compare goodput within a fifth. Simulated figures are one seed of a squeeze on one machine, and one collapse more or less moves them by 2 to 3 points.
+
+| real, thousands a second | 0.5.0: answered | value | now: answered | value |
+| --- | --- | --- | --- | --- |
+| 80 to 90 offered | 51 | 0.84 | 47, 49 | 0.95, 0.96 |
+| 160 to 200 | 31 | 0.65 | 69, 79 | 0.96, 0.97 |
+| 300 | | | 46, 73 | 0.96, 0.96 |
+| unary, 120 | 22 | 0.52 | 26, 40 | 0.85, 0.83 |
+
+`one_machine` on 32 virtual cores, for 6 s from a cold start, in turn. The hypervisor stole about 10, 10 and 2% from 0.5.0's three runs, and 3, 4 and under 1% from the others.
+
+| offered | 0.5.0: thousands answered | late | now | late |
+| --- | --- | --- | --- | --- |
+| 252,000 | 240, 203, 219 | 0, 0, 0 | **116, 114**, 249 | 77, 0, 0 |
+| 504,000 | 15, 10, 54 | 5,576, 8,049, 0 | 240, 125, 299 | 67, 0, 0 |
+| 1,008,000 | 3, 5, 9 | 41,630, 13,164, 3,008 | 98, 49, 164 | 19, 82, 0 |
+
+Three runs of each benchmark, on the same busy machine:
+
+| | first | second | third |
+| --- | --- | --- | --- |
+| `overload-curve`: clean limit | not kept | 31,600 | 27,100 |
+| goodput at 2, 4 and 10 times that, of the best | | 0.92, 0.94, 0.74 | 0.97, 1.00, 0.87 |
+| value | | 0.96, 0.95, 0.95 | 0.98, 0.95, 0.95 |
+| `noisy-neighbours`: requests a second | 12,900 | 12,900 | 17,200 |
+| refused at 5, 10 and 20% stalled | 0, 0.045, 0.55% | 0.012, 0.056, 0.59% | 0.001, 0.22, 1.9% |
+| share at 10% | 0.984 | 0.978 | 0.949 |
+
+Only the first `noisy-neighbours` passed. Simulated, the share of seven calm or lightly stalled scenarios fell by 0.001 at most. That of `fast_cards_20ms`, which is short of cores, fell from 0.589 to 0.586.
+
+## What each step gained
+
+| step | before | after |
+| --- | --- | --- |
+| The window's wait cuts depth, and binds at once, while cores are short. Replies told of a collapse 0.3 s later. Simulated, 60 hosts on 0.65 cores. | 6.5% refused | 2.2% |
+| Depth returns slowly at first. The same, on four seeds. | 1.9 to 6.7% | 1.9 to 5.3%; 0.5.0 has 5.2 to 10.7% |
+| The gateway keeps back plain callers' share. Unary, at 120,000. | value 0.60 | 0.83 |
+| The limit may fall to 0.15 of the deadline, and rank adds 0.3 where it added 0.35. | value 0.94 to 0.95 | 0.95 to 0.97; simulated squeezes refuse 1 to 4 points more |
+| Only the core wait cuts depth. At 16,000 a second with 20% stalled. | share 0.84, 0.5% refused | 0.86 and 0.90; 1.6 and 0.8% |
+
+## What failed
+
+- **A window that stayed bound for a second after any refusal.** With 14 processes on two cores, the wait swings from 3 to 35 ms at any high load. One burst then refused a request, which took all depth and kept the window bound.
+  At 30,000 a second the share was 0.50, against 0.85.
+- **A higher limit for more batching.** At 0.45 to 0.7 of the deadline, 19% of what was sent expired, and no more were answered.
+- **A limit that followed the misses five times as fast.** It swung with the callers' shares, about three times a second.
+- **A target of 12 ms at a deadline of 180.** It collapsed less often, but a machine that is always that slow would never give depth.
+- **A price in place of a share** was not built. It would be exact for any number of callers. But equal values need a share anyway, and the public API has one.
+
+## What is left
+
+- **Two runs at the clean limit answered half of what 0.5.0 did.** We think that stolen time made the window refuse more than a twentieth at any load, so that callers kept back ever more. We could not reproduce that.
+  With a real-time thread on each core for 15, 30 and 20% of the time, 2.4, 9.8 and 13% were refused, against 4.5, 15 and 20% in 0.5.0. A limit that ignored misses while the mean delay was short made it worse: 5.4, 16 and 15%.
+- **Callers on the fleet's cores take their part of them.** Each request that the lab makes and the library keeps back costs about 5 µs, so goodput there must fall with the load.
+- **Refusing a unary call costs about 10 µs,** so goodput falls once a flood's refusals fill the gateways' cores.
+- **Near the limit of baselines, depth goes sooner than it did.** A simulated fleet of fast hosts on 0.7 cores had a share of 0.01 to 0.09, against 0.41, with as many refused.
+
+## Patient work
+
+A batch job with 9,000 open requests filled both hosts' 4,096 places with baselines, and 847 of an urgent caller's 2,000 requests were refused. Now the baseline that is due last gives way, and none is.
+Routers keep an eighth of their places for requests that are due within a second. The window holds the queue to the shortest recent deadline, and counts what waits for lanes as in service.
+
+## A gateway's last copy
+
+`SlowMachine.WithHostsMatchersAndAGateway*` began to lose two answers on its seed, and on none of nine others. A machine that keeps stalling had used up a gateway's resends, and requests that their matcher had warned of got no copy.
+Those may now use the budget's last quarter at their last useful moment, as hedges do. Allowing that in crowded cells too cost an overloaded fleet a quarter of its work.

@@ -14,6 +14,7 @@ import shlex
 import subprocess
 import tempfile
 from pathlib import Path
+from typing import Any
 
 # The rest of a run's processor time goes to the lab's stand-ins for callers, models and the network.
 ROLES = ("gateway", "matcher", "host", "coordinator", "store")
@@ -25,9 +26,13 @@ def play(program: str, words: list[str], folder: Path) -> None:
         raise SystemExit(f"{shlex.join(words)} could not be played:\n{ran.stderr[-2000:]}")
 
 
-def describe(checker: str, folder: Path) -> str:
+def check(checker: str, folder: Path) -> dict[str, Any]:
     command = [checker, "lab", "check", str(folder / "scenario.toml"), str(folder)]
-    figures = json.loads(subprocess.run(command, capture_output=True, text=True).stdout)
+    return json.loads(subprocess.run(command, capture_output=True, text=True).stdout)
+
+
+def describe(checker: str, folder: Path) -> str:
+    figures = check(checker, folder)
     with open(folder / "costs.csv") as costs:
         micros = {row["role"]: float(row["us_per_request"]) for row in csv.DictReader(costs)}
     by_role = " ".join(f"{role[:4]} {time:.0f}" for role, time in micros.items())

@@ -86,12 +86,13 @@ class Load {
                                    times.size(), Quantile(times, 0.5), Quantile(times, 0.99), why);
     }
     std::cout << absl::StrFormat(R"({"all": %d, "sent": %d, "answered": %d, "refused": %d, "late": %d, )"
-                                 R"("failed": %d, )"
+                                 R"("failed": %d, "answered_value": %f, )"
                                  R"("p50_us": %d, "p99_us": %d, "p999_us": %d, "refusal_p50_us": %d, )"
                                  R"("refusal_p99_us": %d, "cpu_us": %d})",
                                  last_id_, sent_, answers_.size(), refusals_.size(), late_, failed,
-                                 Quantile(answers_, 0.5), Quantile(answers_, 0.99), Quantile(answers_, 0.999),
-                                 Quantile(refusals_, 0.5), Quantile(refusals_, 0.99), std::clock())
+                                 answered_value_, Quantile(answers_, 0.5), Quantile(answers_, 0.99),
+                                 Quantile(answers_, 0.999), Quantile(refusals_, 0.5),
+                                 Quantile(refusals_, 0.99), std::clock())
               << '\n';
   }
 
@@ -121,7 +122,7 @@ class Load {
     request.set_payload(payload_);
     sent_ += due >= count_from_ ? 1 : 0;
     const Time deadline = due + FromMillis(flags_.deadline_ms);
-    const auto done = [this, due, deadline](Time now, v1::RankResponse&& response) {
+    const auto done = [this, due, deadline, value = request.value()](Time now, v1::RankResponse&& response) {
       ++ended_;
       if (due < count_from_) return;
       if (!response.has_answer()) {
@@ -130,6 +131,7 @@ class Load {
         ++late_;
       } else {
         answers_.push_back(now - due);
+        answered_value_ += value;
       }
     };
     const size_t connection = random_() % flags_.connections;
@@ -162,6 +164,7 @@ class Load {
   uint64_t ended_ = 0;
   uint64_t sent_ = 0;
   uint64_t late_ = 0;
+  double answered_value_ = 0;
   std::vector<Duration> answers_;
   std::vector<Duration> refusals_;
   // By gRPC status, which may be this end's own.

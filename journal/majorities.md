@@ -61,3 +61,23 @@ A check on real processes, by someone who had not written this, and the simulate
 
 Two tests were wrong, and changed. `ShortDeadline.ACellThatReturns*` read the allowance of one host, which its matcher may park; it now asks as much of the region's sum.
 `Rolls.NoneIsBelieved*` starts hosts that must be admitted at once, so they share their region's claim.
+
+## Are the changed tests as strict?
+
+Checked by reading each pair. Where a row says "no", the older case has no test.
+
+| test | as strict? |
+| --- | --- |
+| `KnownBugOfFolders`, `KnownBugOfPeerLists`, `FullOnes*` | Stricter: each now asserts the safe outcome. |
+| `KnownBugOfHandovers` → `AHostThatRanOnAnotherMachine*` and three more | Stricter. None runs the name on both machines at once, which gives both the claim. |
+| `Release.NeedsOnly*`, `AMovedHostServesWhile*`, `OneThatRestartsWithASharedList*`, `InTheDark.NodesWait*`, `LostStore.*`, `Unheard.*` | Yes, at the new threshold. Service with half is given up on purpose. |
+| `Rolls.NoneIsBelieved*` | Yes for the cap, in four cases for two. Lanes are now checked only where the island has a majority. |
+| `PartialRead` → `AmongAMinority`, `WeakenedRule`, `Signers`, `Signing`, `SessionFiles`, `Crew`, `LoneCoordinator`, `SilentCell`, `SilentPart` | Yes. Each broken rule is still noticed, and the one check that went was of the partial flag. |
+| `HostsAheadOfTheStore`, `TwinVersion`, `BlindRestore` | Yes. Old folders in place of none keep the fork possible. |
+| `ForkedStore` with hosts, `ForgottenRestore` | No: they now clear the hosts' memory, so no host enters these forks with a remembered change. `AHostServesNeitherBelow*` covers only a lost change, and nothing covers lost plans alone. |
+| `Handover.MatchersThatForget*`, `NorOneThatStartsInANewPod*` | No: the matchers no longer serve, so the host cannot, whatever it remembers. The missed-move tests take over, except for a new machine at both starts. |
+| All that use `Cells` | No: an added host is handed its region's claim, which no real one gets. No cell is reshaped around a host that waits 5 s. |
+| `PeerLists.AColleaguesAddress*` | Yes. No test gives one of two members an empty list, which removes the other. |
+| `test_breaks.py`, `test_install.py`, `test_two_fleets.py` | Yes. |
+| `test_released_data.py`, `test_store_pair.py` | No: the coordinator must now keep its name. Released data is no longer opened under another, which 0.5.0 allowed. |
+| `test_a_new_authority_needs_no_new_version` | Its checks are the same, but it sleeps 4 s for a claim, which a busy machine can outlast. |

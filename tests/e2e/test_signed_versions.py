@@ -4,8 +4,8 @@ import os
 import socket
 import ssl
 import struct
-import zlib
 import time
+import zlib
 
 from harness import wait_for
 

@@ -48,3 +48,8 @@ A router's count of casualties takes in hosts that are only slow, and the last t
 
 A gateway preferred a region that was too far to be of use to a matcher at home that had only half of its hosts back. It now avoids that matcher only for an overflow.
 Its test refuses 86 without this and none with it. We built it for seed 053, and were wrong: there no matcher had any host for 0.2 s.
+
+## New seeds
+
+With these two changes, at 1c2939c6, **47 of 1300000..1300299 fail,** so the count shows no gain. We did not play all of those with 0.5.0. One run refuses with `RANKER_FAILED`, where five of the first 300 did.
+The four with most refusals without cause fail with 0.5.0 too. Seed 1300016 has 37,876 such refusals for 20,133, and 1300121 has 2,017 for 11,647. Neither is traced.

@@ -31,14 +31,16 @@ bool HasOtherHost(std::span<const PoolView> pools, const ProductView& product) {
 }
 
 // What the request's best depth in its pool would take beyond its match.
-Compute UnmetBy(const Match& match, const ProductView& product, const wire::Work& work) {
-  const Stock& stock = *product.On(match.pool);
+Compute UnmetBy(const Match& match, const ProductView* product, const wire::Work& work) {
+  if (product == nullptr || product->On(match.pool) == nullptr || product->pipeline->id() != work.layout())
+    return {};
+  const Stock& stock = *product->On(match.pool);
   int best = kBaseline;
   for (int depth = 1; depth < work.gain_size(); ++depth) {
     if (Has(stock.depths, depth) && work.gain(depth) > work.gain(best)) best = depth;
   }
   std::array<Compute, kMaxDepths> costs{};
-  stock.Costs(product.catalog(), work, costs);
+  stock.Costs(product->catalog(), work, costs);
   return std::max(costs[best] - costs[match.depth], Compute{});
 }
 
@@ -270,8 +272,6 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   wire::Work& work = *order.message.mutable_work();
   work.set_may_bounce(!queues_.Crowded(product) && HasOtherHost(roster_.views(), product) &&
                       Dispatcher::MayBounce(order));
-  if (!work.tenant().empty() && order.attempts.empty() && !work.baseline_only())
-    shares_.OnUnmet(work.tenant(), UnmetBy(match, product, work));
   Deliver(now, order, host);
   // Another cell may be able to serve it for certain.
   if (order.long_shot && !std::exchange(order.warned, true)) Warn(now, order);
@@ -403,6 +403,9 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
   if (reply.has_answer() && !reply.provisional()) {
     holding_.OnFinalAnswer(now, Duration(reply.transit_us()));
     warm_.OnAnswer(now, *order, host.link, reply);
+    // A request that never runs wants nothing, so only an answer counts.
+    if (const wire::Work& work = order->message.work(); !work.tenant().empty() && !work.baseline_only())
+      shares_.OnUnmet(work.tenant(), UnmetBy(order->trade.match, ProductOf(*order), work));
   }
   reply.clear_load();
   reply.clear_warm_cost();

@@ -40,14 +40,15 @@ Three runs of each benchmark, on the same busy machine:
 
 | | first | second | third |
 | --- | --- | --- | --- |
-| `overload-curve`: clean limit | not kept | 31,600 | 27,100 |
-| goodput at 2, 4 and 10 times that, of the best | | 0.92, 0.94, 0.74 | 0.97, 1.00, 0.87 |
-| value | | 0.96, 0.95, 0.95 | 0.98, 0.95, 0.95 |
+| `overload-curve`: clean limit | 31,600 | 27,100 | 27,100 |
+| goodput at 2, 4 and 10 times that, of the best | 0.92, 0.94, 0.74 | 0.97, 1.00, 0.87 | 0.96, 0.86, 1.00 |
+| value | 0.957, 0.947, 0.945 | 0.981, 0.954, 0.952 | 0.977, 0.954, 0.952 |
 | `noisy-neighbours`: requests a second | 12,900 | 12,900 | 17,200 |
 | refused at 5, 10 and 20% stalled | 0, 0.045, 0.55% | 0.012, 0.056, 0.59% | 0.001, 0.22, 1.9% |
 | share at 10% | 0.984 | 0.978 | 0.949 |
 
-Only the first `noisy-neighbours` passed. Simulated, the share of seven calm or lightly stalled scenarios fell by 0.001 at most. That of `fast_cards_20ms`, which is short of cores, fell from 0.589 to 0.586.
+Only the first `noisy-neighbours` passed. One run with 256 small callers passed too. One through unary calls had 0.99, 1.00 and 0.77 of its best, and 179 late.
+With a region out of reach, value was 0.94 to 0.96 in one run. Simulated, the share of seven calm or lightly stalled scenarios fell by 0.001 at most. That of `fast_cards_20ms`, which is short of cores, fell from 0.589 to 0.586.
 
 ## What each step gained
 

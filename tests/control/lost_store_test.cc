@@ -470,7 +470,14 @@ class TwinVersion : public ForkedStore {
     store().Rewind(old_disk);
     Restart(others);
     RunFor(6s);
-    while (store().newest()->version() < lost_) Change(0.3 + 0.001 * static_cast<double>(changes_ % 2));
+    const auto count_to = [&](uint64_t number) {
+      while (Number(store().newest()->version()) < number)
+        Change(0.3 + 0.001 * static_cast<double>(changes_ % 2));
+    };
+    // A plan that has waited behind these changes must not slip in beside the last, and pass the number.
+    count_to(Number(lost_) - 5);
+    RunFor(3s);
+    count_to(Number(lost_));
     ASSERT_EQ(store().newest()->version(), lost_);
     for (const NodeId node : away) engine().Resume(node);
     RunFor(4s);

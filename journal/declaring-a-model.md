@@ -43,7 +43,7 @@ The 19 are of eight files in which the TorchScript exporter had fixed a transfor
 ## An independent check
 
 A second, model-run check exported 34 other PyTorch rankers, which gave 67 files. It served them under 269 manifests: right, empty and mistaken. Each got 36 requests from eight callers at once.
-Twenty manifests ranked wrongly, and five still do. No manifest that had been exact is now refused.
+Twenty manifests ranked wrongly, and five still did afterwards, until [two more keys](#three-that-were-left). No manifest that had been exact is now refused.
 
 | model | manifests | what the load now does |
 | --- | --- | --- |
@@ -69,11 +69,33 @@ That check also read the tests that the declarations changed:
 | `test_a_model_of_lists_gets_them_whole_though_it_has_a_sample` | Weaker: it had lost its `sample`, which is back. |
 | `test_gets_a_context_for_each_row_that_needs_one` | Narrower: a right open `"width"` is refused as a swap, so it states 1, as the error advises. |
 
+## Three that were left
+
+Each was reproduced with a hand-built graph. The PyTorch files were not served again.
+
+**Padding without a mask.** A model that was trained on zero padding has the same graph as one that was not, so only its owner can say. The load now demands `$mask` or `zero_padding = true`.
+Refusing it outright would lose sound models, such as a share of the list's sum.
+
+**A history that is declared as items.** Only a request shows that an input gets nothing but context. Under `listwise = true` that is now its error, unless the input is in `repeated`.
+Context beside an item's own feature needs no key, since that feature proves the dimension. Two options lost, untried:
+
+- A trial with the input at another length than the items would refuse at the load. But it cannot be made on a fixed length or a server, and a pooled feature of the items looks the same.
+- Demanding the key of every model would fail the commonest one, which has a user's row for each item.
+
+**A start in the middle of a copy.** When the data changes under a host, it has either loaded a mix or is being offered one. The contents cannot tell which.
+
+| rule | why it lost or won |
+| --- | --- |
+| Always stop serving. | It is the only sound one once a file has changed. But one `cp` would stop every host of a fleet, and two tests promise that the earlier model stays. |
+| Load whatever lies there once it is still. | A copy that pauses would give every running host the mix. |
+| Load the pair that was written nearer in time. | It heals itself, but a wrong guess would serve a mix on a host that was right. |
+| Stop serving if the new file was written at least as near to its loaded counterpart as the old one was. | Chosen. A wrong guess to stop costs a restart, and no answer. |
+
+The times are those of the last write, which a copy either keeps or sets, and they count only when contents differ. Files whose times are all the same are in doubt at any overwrite.
+
 ## What no check catches
 
-- A history that is declared as `items` under `listwise = true`, in a file with other names. A request with one entry is then ranked wrongly, and longer ones are errors.
-- Swapped `items` and `batch`, or a false `listwise = false`, where made-up values show no effect of the list.
-- Padding that no `$mask` marks, in a listwise model of a fixed length.
+- Swapped `items` and `batch`, a false `listwise = false`, or a history as `items` without `listwise = true`, where made-up values show no effect of the list.
 - A model that sorts its output, if its items have a `sample` and so are all alike.
-- A wrong `column`, or features in the wrong order.
-- A host that starts in the middle of a copy over the same names of external data. It then refuses the rest of the copy, and serves the mix until it restarts.
+- A wrong `column`, features in the wrong order, or a false `zero_padding` or `repeated`.
+- The mix of a host that starts in the middle of a copy, until the copy ends. It stays if the pause was longer than the time between the versions.

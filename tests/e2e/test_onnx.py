@@ -132,7 +132,8 @@ def test_a_division_by_zero_is_its_requests_error(declare, operator, score, kind
 def test_a_list_and_its_context_fill_inputs_of_any_layout(declare, items, user, scores, reshaped, history):
     fixed = {"x": [1, "n", 2], "output": [1, "n"]} if items[1] == 3 else {}
     model = models.above_the_mean(items, user, scores, reshaped)
-    fleet = declare(model, "listwise = true", **(fixed if scores else {"output": ["n"]}))
+    keys = "listwise = true" + "\nzero_padding = true" * bool(fixed)
+    fleet = declare(model, keys, **(fixed if scores else {"output": ["n"]}))
     expected = {item: score - 2 + history for item, score in LINEAR.items()}
     assert fleet.scores(IDS, {"user": [1.0] * history}, x=X) == expected
 
@@ -286,8 +287,8 @@ def test_a_padded_history_is_not_repeated_to_try_the_other_layout(declare):
 
 
 @pytest.mark.parametrize("batch, keys",
-                         [([1], "listwise = true"), ([1], "listwise = false"), ([], "listwise = false")],
-                         ids=str)
+                         [([1], "listwise = true\nzero_padding = true"), ([1], "listwise = false"),
+                          ([], "listwise = false")], ids=str)
 def test_a_fixed_list_may_have_a_history_of_any_length(declare, batch, keys):
     nodes = [models.node("ReduceSum", ["seen"], ["sum"]), models.node("Add", ["x", "sum"], ["y"])]
     ports = [("x", T.FLOAT, [*batch, 5]), ("seen", T.FLOAT, [*batch, "h"])], [("y", T.FLOAT, [*batch, 5])]
@@ -526,7 +527,8 @@ def test_a_request_that_a_model_rejects_harms_none_that_share_its_run(declare):
 @pytest.mark.parametrize("length", [None, 4000])
 def test_a_listwise_model_sees_each_list_whole_and_alone(declare, length):
     shape = [1, "n"] if length else ["n"]
-    fleet = declare(models.share_of_list(length), "listwise = true", x=shape, output=shape)
+    keys = "listwise = true" + "\nzero_padding = true" * bool(length)
+    fleet = declare(models.share_of_list(length), keys, x=shape, output=shape)
 
     def ask(items):
         assert list(fleet.scores(range(items), x=[1] * items).values()) == approx([1 / items] * 10)

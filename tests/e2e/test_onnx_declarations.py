@@ -1,21 +1,25 @@
 """A model's meaning is declared: undeclared models are refused, declared ones exact, and mistakes caught."""
 
+import os
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
+import grpc
 import numpy as np
 import onnx
 import pytest
 from pytest import approx
 
 from harness import wait_for
+from known_bug import known_bug, promise
 from model_fleet import ONE_SCORER, api  # noqa: F401
 from onnx_fleet import FIRST, LOADED, declare, dims, models, refusal_of, serve, shop, switch  # noqa: F401
 from onnx_models import T, model, node
 
 ITEMS = 40
+DAY = 86_400
 RANDOM = np.random.default_rng(1)
 TABLE = np.concatenate([np.zeros((2, 4)), RANDOM.normal(size=(998, 4))]).astype(np.float32)
 W = np.float32([[1], [-2], [3], [0.5]])
@@ -249,6 +253,7 @@ CHANNELS = history_with_its_features_first().model
             x=["n", 2], output=["n", 1]),
     mistake(nine_inputs().model, 'has "items" where the model has "length"', "listwise = true",
             seen=["n"], weight=["n"]),
+    mistake(TOWERS, "has no input 'buyer'", 'repeated = ["buyer"]'),
     mistake(JOINED, "a row of an input for each item"),
     mistake(standardizes(), "score depends on the other items", "listwise = false"),
     mistake(adds_the_marked(False), "only where $mask marks them as padding", MASKED[0], **MASKED[1]),
@@ -274,6 +279,44 @@ def test_scores_that_fall_with_the_place_are_not_taken_for_sorted(switch, weight
 
 def test_a_mask_is_one_for_an_item(declare):
     assert declare(adds_the_marked(True), MASKED[0], **MASKED[1]).scores([7, 8], x=[1, 5]) == {7: 7, 8: 11}
+
+
+def test_padding_needs_a_mask_or_a_statement(shop):
+    nodes = [node("ReduceMean", ["x"], ["mean"]), node("Mul", ["x", "mean"], ["y"])]
+    built = model(nodes, [real("x", 5000)], [real("y", 5000)])
+    keys = dims(built, x=["n"], output=["n"]) + "listwise = true\n"
+    log = refusal_of(shop, built, keys)
+    assert 'inputs.INPUT = "$mask"' in log
+    line = re.search(r"^zero_padding = .*", log, re.M)[0]
+    assert "zero_padding must be true or false" in refusal_of(shop, built, keys + line)
+    assert "has no $mask" in refusal_of(shop, built, keys + "zero_padding = false")
+
+
+@pytest.mark.parametrize("seen, declared", [(["h"], ["n"]), (["h", "w"], ["n", "width"])], ids=str)
+def test_a_history_that_is_declared_as_items_is_not_repeated(declare, seen, declared):
+    nodes = [node("ReduceSum", ["seen"], ["sum"], keepdims=0), node("Add", ["x", "sum"], ["y"])]
+    built = model(nodes, [real("x", "n"), real("seen", *seen)], [real("y", "n")])
+    fleet = declare(built, "listwise = true", seen=declared)
+    for history in [1], [1, 2]:
+        error = fleet.error([7, 8, 9], {"seen": history}, x=[1, 2, 3])
+        assert '"length" if it is a history, or state repeated = ["seen"]' in error
+    assert fleet.scores([7, 8], x=[1, 2], seen=[10, 20]) == {7: 31, 8: 32}
+
+
+@pytest.mark.parametrize("keys, gain", [('repeated = ["user"]', 10), ('inputs.user = "$user_id"', 0)])
+def test_a_listwise_model_gets_a_context_for_each_item_where_that_is_plain(declare, keys, gain):
+    nodes = [node("ReduceSum", ["x"], ["sum"]), node("Sum", ["x", "user", "sum"], ["y"])]
+    fleet = declare(model(nodes, [real("x", "n"), real("user", "n")], [real("y", "n")]),
+                    "listwise = true\n" + keys)
+    assert fleet.scores([7, 8], {"user": [10]}, x=[1, 2]) == {7: 4 + gain, 8: 5 + gain}
+
+
+def test_a_listwise_model_gets_a_context_beside_its_items_features(declare):
+    nodes = [node("ReduceSum", ["x", "one"], ["own"]), node("ReduceSum", ["x"], ["sum"]),
+             node("Add", ["own", "sum"], ["y"])]
+    fleet = declare(model(nodes, [real("x", "n", 2)], [real("y", "n", 1)], one=[1]),
+                    'listwise = true\ninputs.x = ["price", "age"]')
+    assert fleet.scores([7, 8], {"age": [10]}, price=[1, 2]) == {7: 34, 8: 35}
 
 
 def test_twice_the_values_an_item_are_an_error(declare):
@@ -327,6 +370,74 @@ def test_a_copy_that_pauses_mixes_no_versions(shop, tmp_path, order):
         name = name.replace("weights", "weights3")
         (third / name).rename(shop.models / name)
     wait_for(lambda: shop.scores([7], x=[1]) == {7: 33})
+
+
+def start_amid_a_copy(shop, tmp_path, copied, pause=60):
+    """Version 1 is a day old, and the files of version 2 are written `pause` seconds apart. Returns a
+    function that ends the copy, and waits for the host's verdict."""
+    export(shop.models, 1, "weights")
+    second = export(tmp_path / "second", 2, "weights")
+    rest, = {"first.onnx", "weights"} - {copied}
+    began = time.time() - pause
+    for name, written in (copied, began), (rest, began + pause):
+        os.utime(shop.models / name, (began - DAY,) * 2)
+        os.utime(second / name, (written,) * 2)
+    (second / copied).rename(shop.models / copied)
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+
+    def end():
+        (second / rest).rename(shop.models / rest)
+        shop.await_log("Give each version's data a new name")
+
+    return end
+
+
+def score_or_none(shop):
+    try:
+        return next(iter(shop.call([7], x=[1]).answer.scores), None)
+    except grpc.RpcError:
+        return None
+
+
+@pytest.mark.parametrize("copied", ["first.onnx", "weights"])
+def test_a_host_that_started_amid_a_copy_drops_the_mix_when_the_copy_ends(shop, tmp_path, copied):
+    start_amid_a_copy(shop, tmp_path, copied)()
+    assert re.search("Restart the host .*; it gets no work", shop.host_log(0))
+    assert score_or_none(shop) is None
+    third = export(tmp_path / "third", 3, "weights3")
+    for name in "weights3", "first.onnx":
+        (third / name).rename(shop.models / name)
+    wait_for(lambda: score_or_none(shop) == 33)
+
+
+@known_bug("nothing ties a graph to its external data")
+def test_a_mix_is_not_served_while_its_copy_lasts(shop, tmp_path):
+    start_amid_a_copy(shop, tmp_path, "first.onnx")
+    promise(score_or_none(shop) in (None, 11, 22), "a mix serves")
+
+
+@known_bug("the files' times make the mix the likelier pair")
+def test_a_mix_is_not_served_after_a_long_pause_of_its_copy(shop, tmp_path):
+    start_amid_a_copy(shop, tmp_path, "first.onnx", pause=2 * DAY)()
+    promise(score_or_none(shop) in (None, 11, 22), "a mix serves")
+
+
+@known_bug("made-up items show no effect of the list")
+@pytest.mark.parametrize("keys", ["", "listwise = false"])
+def test_a_hidden_history_is_not_repeated(declare, keys):
+    """Only entries above a million count."""
+    nodes = [node("Sub", ["seen", "million"], ["less"]), node("Relu", ["less"], ["above"]),
+             node("ReduceSum", ["above"], ["sum"]), node("Add", ["x", "sum"], ["y"])]
+    built = model(nodes, [real("x", "n"), real("seen", "h")], [real("y", "n")], million=np.float32(1e6))
+    scores = declare(built, keys, seen=["n"]).scores([7, 8], {"seen": [1_000_001]}, x=[1, 2])
+    promise(scores == {7: 2, 8: 3}, "the history counts once for each item")
+
+
+@known_bug("a sample makes all made-up items alike")
+def test_a_hidden_sort_decides_no_ranking(switch):
+    items = switch(sorts("best"), "sample.x = 1").rank([7, 8], x=[1, 5]).items
+    promise(items == [8, 7], "the items come back in the order sent")
 
 
 def test_an_earlier_model_stays_though_a_new_input_needs_dims(shop):

@@ -13,6 +13,7 @@ namespace {
 
 constexpr const char* kId = "$id";
 constexpr const char* kUserId = "$user_id";
+constexpr const char* kFeatures = "$features";
 
 // Fills in what a built-in name of the context stands for.
 bool ReadBuiltIn(const std::string& name, const v1::RankRequest& request, v1::Values& values) {
@@ -20,7 +21,7 @@ bool ReadBuiltIn(const std::string& name, const v1::RankRequest& request, v1::Va
     values.add_ints(static_cast<int64_t>(request.user_id()));
   } else if (name == "$surface") {
     values.add_strings(request.surface());
-  } else if (name == "$features") {
+  } else if (name == kFeatures) {
     *values.mutable_doubles() = request.features();
   } else if (name == "$mask") {
     // Padding is all zeros.
@@ -83,6 +84,8 @@ bool IsUnknownBuiltIn(const std::string& name) {
   v1::Values unused;
   return name.starts_with('$') && name != kId && !ReadBuiltIn(name, {}, unused);
 }
+
+bool IsNeverAList(const std::string& name) { return name.starts_with('$') && name != kFeatures; }
 
 absl::StatusOr<Column> FindColumn(const std::string& name, const v1::RankRequest& request,
                                   v1::Candidates& candidates) {

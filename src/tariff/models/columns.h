@@ -23,6 +23,9 @@ struct Column {
 // Whether the name starts with `$`, but is none of those that stand for a part of the request.
 bool IsUnknownBuiltIn(const std::string& name);
 
+// Whether the name is built in, and stands for one value.
+bool IsNeverAList(const std::string& name);
+
 // Looks a feature up in `candidates`, which are the sound and non-empty ones of `request`, and adds it there
 // first if it is built in. An error is the caller's.
 absl::StatusOr<Column> FindColumn(const std::string& name, const v1::RankRequest& request,

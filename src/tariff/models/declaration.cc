@@ -40,8 +40,8 @@ std::string KeyOfOutput(const ScorerSpec& spec, const std::vector<Port>& inputs,
 
 absl::Status CheckNames(const ScorerSpec& spec, const std::vector<Port>& inputs,
                         const std::string& output_key) {
-  std::vector<std::string> named;
-  named.reserve(spec.inputs.size() + spec.samples.size() + spec.dims.size());
+  std::vector<std::string> named = spec.repeated;
+  named.reserve(named.size() + spec.inputs.size() + spec.samples.size() + spec.dims.size());
   for (const auto& [name, features] : spec.inputs) named.push_back(name);
   for (const auto& [name, sample] : spec.samples) named.push_back(name);
   for (const auto& [name, dims] : spec.dims) {
@@ -211,6 +211,18 @@ absl::Status CheckListwise(const ScorerSpec& spec, int fixed_items) {
       ", and no list is split or padded unless `listwise` is stated. ", ListwiseToAdd());
 }
 
+// A model that was trained on zero padding has the same graph as one that takes it for items.
+absl::Status CheckPadding(const ScorerSpec& spec, const Declaration& declaration) {
+  const auto has_mask = [](const Input& input) { return std::ranges::count(input.features, "$mask") > 0; };
+  if (spec.listwise != true || declaration.fixed_items == 0 || spec.zero_padding ||
+      std::ranges::any_of(declaration.inputs, has_mask)) {
+    return absl::OkStatus();
+  }
+  return Invalid("it compares exactly ", declaration.fixed_items,
+                 " items and has no $mask, so it would take the zeros that pad a shorter list for items. ",
+                 PaddingToAdd());
+}
+
 }  // namespace
 
 int64_t Input::Entries(int64_t values) const {
@@ -247,6 +259,7 @@ absl::StatusOr<Declaration> Declare(const ScorerSpec& spec, const Signature& sig
   if (!output.ok()) return output.status();
   declaration.output = *std::move(output);
   if (absl::Status stated = CheckListwise(spec, *fixed_items); !stated.ok()) return stated;
+  if (absl::Status padded = CheckPadding(spec, declaration); !padded.ok()) return padded;
   return declaration;
 }
 

@@ -88,6 +88,12 @@ std::string DimsToAdd(const ScorerSpec& spec, const std::vector<Port>& inputs, c
 
 std::string ListwiseToAdd() { return absl::StrCat(kAdd, kFillIn, kListwiseLine); }
 
+std::string PaddingToAdd() {
+  return absl::StrCat(R"(Give it an input that marks the items, and state inputs.INPUT = "$mask". )",
+                      "Or add this to the scorer in models.toml", kFillIn, "\nzero_padding = ", kBlank,
+                      "  # true only if it ignores rows of zeros, or was trained on lists padded with them");
+}
+
 std::string ColumnToAdd(int64_t columns) { return absl::StrCat(kAdd, kFillIn, ColumnLine(columns)); }
 
 }  // namespace tariff::models

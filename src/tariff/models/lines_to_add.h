@@ -15,6 +15,7 @@ namespace tariff::models {
 std::string DimsToAdd(const ScorerSpec& spec, const std::vector<Port>& inputs, const Port& output,
                       const std::string& output_key);
 std::string ListwiseToAdd();
+std::string PaddingToAdd();
 std::string ColumnToAdd(int64_t columns);
 
 // As in `dims."input.1"`.

@@ -34,12 +34,16 @@ const toml::table& TableOf(const toml::node& node, const std::string& key) {
   return *node.as_table();
 }
 
-std::vector<std::string> FeaturesOf(const toml::node& node, const std::string& input) {
-  const std::string key = "a feature of the input " + input;
+bool TruthOf(const toml::node& node, const std::string& key) {
+  if (!node.is_boolean()) Reject(node, key + " must be true or false");
+  return node.value_or(false);
+}
+
+std::vector<std::string> TextsOf(const toml::node& node, const std::string& key) {
   if (!node.is_array() || node.as_array()->empty()) return {TextOf(node, key)};
-  std::vector<std::string> features;
-  for (const toml::node& feature : *node.as_array()) features.push_back(TextOf(feature, key));
-  return features;
+  std::vector<std::string> texts;
+  for (const toml::node& text : *node.as_array()) texts.push_back(TextOf(text, key));
+  return texts;
 }
 
 Sample SampleOf(const toml::node& node, const std::string& input) {
@@ -92,8 +96,10 @@ void ReadKey(const std::string& key, const toml::node& node, ScorerSpec& spec) {
   } else if (key == "server_calls") {
     spec.server_calls = NumberOf(node, key, 1, INT32_MAX);
   } else if (key == "inputs") {
-    for (const auto& [input, features] : TableOf(node, key))
-      spec.inputs[std::string(input.str())] = FeaturesOf(features, std::string(input.str()));
+    for (const auto& [input, features] : TableOf(node, key)) {
+      const std::string name(input.str());
+      spec.inputs[name] = TextsOf(features, "a feature of the input " + name);
+    }
   } else if (key == "sample") {
     for (const auto& [input, values] : TableOf(node, key))
       spec.samples[std::string(input.str())] = SampleOf(values, std::string(input.str()));
@@ -105,14 +111,17 @@ void ReadKey(const std::string& key, const toml::node& node, ScorerSpec& spec) {
   } else if (key == "column") {
     spec.column = NumberOf(node, key, 0, INT32_MAX);
   } else if (key == "listwise") {
-    spec.listwise = node.value_exact<bool>();
-    if (!spec.listwise) Reject(node, "listwise must be true or false");
+    spec.listwise = TruthOf(node, key);
+  } else if (key == "zero_padding") {
+    spec.zero_padding = TruthOf(node, key);
+  } else if (key == "repeated") {
+    spec.repeated = TextsOf(node, "each input of repeated");
   } else if (key == "batch_items") {
     spec.batch_items = NumberOf(node, key, 1, kMostBatchItems);
   } else {
     Reject(node, "a scorer has no key " + key +
                      ", only file, server, model, version, server_calls, inputs, dims, sample, output, "
-                     "column, listwise and batch_items");
+                     "column, listwise, zero_padding, repeated and batch_items");
   }
 }
 

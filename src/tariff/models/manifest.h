@@ -42,6 +42,10 @@ struct ScorerSpec {
   // Only `false` lets requests share a run, since no test can show that items are independent.
   std::optional<bool> listwise;
   std::optional<int> batch_items;
+  // A listwise model of a fixed length needs no `$mask`.
+  bool zero_padding = false;
+  // The inputs of a listwise model that may get the same context for each item.
+  std::vector<std::string> repeated;
 
   bool operator==(const ScorerSpec&) const = default;
 };

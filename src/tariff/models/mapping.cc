@@ -63,9 +63,25 @@ absl::StatusOr<Feed> Mapping::FindFeed(const v1::RankRequest& request, v1::Candi
       columns.push_back(*column);
       width += column->width;
     }
+    if (absl::Status stated = CheckRepeats(input, columns); !stated.ok()) return stated;
     if (absl::Status fits = CheckFit(input, columns, width); !fits.ok()) return fits;
   }
   return feed;
+}
+
+// No run of a listwise model tells a history from the items, and a repeated one would count once for each.
+// Only a request shows that an input gets nothing but context.
+absl::Status Mapping::CheckRepeats(const Input& input, std::span<const Column> columns) const {
+  if (spec_.listwise != true || !input.per_item || !std::ranges::all_of(columns, &Column::shared) ||
+      std::ranges::all_of(input.features, IsNeverAList) ||
+      std::ranges::count(spec_.repeated, input.port.name) > 0) {
+    return absl::OkStatus();
+  }
+  return Invalid(
+      "the listwise model's input ", Describe(input.port), R"( has "items", but gets only context, from )",
+      absl::StrJoin(input.features, ", "),
+      R"(. In models.toml, name that dimension "length" if it is a history, or state repeated = [")",
+      input.port.name, R"("] if each item needs a copy)");
 }
 
 absl::Status Mapping::CheckFit(const Input& input, std::span<const Column> columns, int width) const {

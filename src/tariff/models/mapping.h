@@ -59,6 +59,7 @@ class Mapping {
   Mapping(ScorerSpec spec, std::shared_ptr<Model> model, Declaration declared)
       : spec_(std::move(spec)), model_(std::move(model)), declared_(std::move(declared)) {}
 
+  absl::Status CheckRepeats(const Input& input, std::span<const Column> columns) const;
   absl::Status CheckFit(const Input& input, std::span<const Column> columns, int width) const;
   size_t AddedBytes(std::span<const Rows> rows, size_t padding) const;
   Tensor Fill(size_t index, std::span<const Rows> rows, int items) const;

@@ -55,8 +55,8 @@ class Model {
   // ResourceExhausted that it is busy.
   virtual absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& output, Time due) = 0;
 
-  // The rest is for a model that another process holds, and is asked by the thread that asks its source.
-  // Whether a run since the last call gives reason to look at the source at once.
+  // The rest is for a version that can be lost, as a server's can, and is asked by the thread that asks its
+  // source. Whether a run since the last call gives reason to look at the source at once.
   virtual bool TakeAlarm() { return false; }
   // Whether a run has shown that the source must be loaded anew, whatever its stamp.
   virtual bool Outdated() { return false; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <map>
 #include <string>
@@ -11,22 +12,35 @@ namespace tariff::models {
 // Nothing in an ONNX file ties it to one version of its external data. A copy that pauses between the two
 // files, in either order, would pair one version's graph with the other's weights. So for as long as this
 // process runs, a name of external data stays with the contents and the graph that it was first loaded with.
+//
+// That first load may itself have come in the middle of a copy. If a file is then replaced by one that was
+// written nearer in time to its counterpart, the name is in doubt, and neither pairing may serve.
 class DataNames {
  public:
+  // When a graph and one file of its data were last written.
+  struct Written {
+    std::chrono::nanoseconds graph{};
+    std::chrono::nanoseconds data{};
+  };
+
   // `graph` is the contents of `file`.
   DataNames(const std::filesystem::path& file, const std::string& graph);
 
-  // Fails if `location` was loaded with other contents than those of `copy`, or with another graph.
+  // Fails if `location` was loaded with other contents than those of `copy`, or with another graph, or is in
+  // doubt.
   absl::Status Add(const std::filesystem::path& location, const std::filesystem::path& copy);
   // The model has loaded.
   void Remember() const;
+  // Whether a later load has put one of these names in doubt.
+  bool InDoubt() const;
 
  private:
   // Links are resolved, so another folder that is swapped in has names of its own.
   std::string folder_;
-  std::string file_name_;
+  std::filesystem::path file_;
   size_t graph_hash_;
   std::map<std::string, size_t> hashes_;
+  std::map<std::string, Written> written_;
 };
 
 }  // namespace tariff::models

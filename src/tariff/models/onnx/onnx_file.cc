@@ -58,6 +58,23 @@ ClassPlaces ClassesOf(const references::Graph& graph) {
   return classes;
 }
 
+// It ends once its graph and its data may be of two versions.
+class ModelWithData final : public Model {
+ public:
+  ModelWithData(std::unique_ptr<Model> model, DataNames names)
+      : model_(std::move(model)), names_(std::move(names)) {}
+
+  const Signature& signature() const override { return model_->signature(); }
+  absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& output, Time due) override {
+    return model_->Run(std::move(inputs), output, due);
+  }
+  bool Remains() override { return !names_.InDoubt(); }
+
+ private:
+  const std::unique_ptr<Model> model_;
+  const DataNames names_;
+};
+
 class OnnxFile final : public ModelSource {
  public:
   explicit OnnxFile(fs::path file) : file_(std::move(file)) {}
@@ -76,9 +93,10 @@ class OnnxFile final : public ModelSource {
     if (external_.empty()) return LoadOnnxBytes(*bytes, classes_);
     DataNames names(file_, *bytes);
     absl::StatusOr<std::unique_ptr<Model>> model = LoadCopy(*bytes, names);
+    if (!model.ok()) return model;
     // Files that changed meanwhile may have been half written, and are loaded again.
-    if (model.ok() && Stamp() == stamp) names.Remember();
-    return model;
+    if (Stamp() == stamp) names.Remember();
+    return std::make_unique<ModelWithData>(*std::move(model), std::move(names));
   }
 
  private:

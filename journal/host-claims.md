@@ -26,3 +26,12 @@ It now holds the version, the last change and the claim, and binds a host that h
 
 Two unnamed hosts of one machine could lower the file that they share, by reading and writing it at once. A lock would let a paused host stop the other.
 So a write now makes a file whose name is its content, and then removes only lesser ones.
+
+## What is still wrong
+
+A check on real processes made a version fall from 15 to 13, with every disk sound. The host had once been moved by starting it on B before stopping it on A.
+A's process saw the claim that was raised for B, took it for any other host's, and stored it. So both machines had the claim. Later the host went from A to B and back within 5 s, while A's matcher was cut off, and waited on neither.
+`KnownBugOfOverlaps.*` shows the second half.
+
+A claim must say who asked for it: a host then drops its own if it is named without having asked, or has skipped a raise. That needs names in reports and versions, and is not built.
+To inherit a claim only within 5 s would be simpler, but delays every return from an outage, and still misses a fresh overlap.

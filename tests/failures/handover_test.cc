@@ -1,5 +1,6 @@
 // A host restarts with other matchers as its contacts. Its version and its spend stay whole.
 #include "failures/cells.h"
+#include "failures/known.h"
 
 namespace tariff::lab {
 namespace {
@@ -354,6 +355,23 @@ TEST_F(Handover, NorOneThatBothMachinesRemember) {
   outwaits_vows_ = false;
   EXPECT_TRUE(ServesAfterAMissedMove({0}, machine));
   EXPECT_EQ(Reversions(), 0);
+}
+
+// A process that overlaps with its successor takes the claim that is raised for that one, like any other.
+using KnownBugOfOverlaps = Handover;
+TEST_F(KnownBugOfOverlaps, AVersionFallsIfBothMachinesHaveTheClaim) {
+  Begin(52s, 400);
+  const auto overlapped = other_machine_ = std::make_shared<VersionMemory>();
+  RestartIn(1);
+  Wait(8s);
+  other_machine_ = nullptr;
+  RestartIn(1);
+  Wait(8s);
+  const wire::State& newest = trial_->newest();
+  overlapped->Store(newest.fleet(), {.claim = Version{newest.host_claims().at("east")}});
+  outwaits_vows_ = false;
+  ServesAfterAMissedMove({0}, overlapped);
+  KNOWN_TO_FAIL(EXPECT_EQ(Reversions(), 0));
 }
 
 TEST_F(Handover, AMovedHostSoonServes) {

@@ -21,7 +21,7 @@ Smaller choices:
 - **Views, not inline arrays.** A `Work` with room for 64 gains, 64 heads and 64 later worths would be over 900 bytes to clear and copy. A view of an unused list costs one byte on the wire.
 - **No opaque inner frame for the answer.** We expected routers to need one, to pass answers on unread. But parsing takes the same time whatever the lists hold, and the matcher and gateway read the depth, host and quality anyway. Each hop checks the frame, so damage closes the link that brought it.
 - **Handoffs, warm hosts and tenants have sections, not places in the tail.** In the fleets that use them they are on most requests. Learning, explanations and a handoff's second leg are rare, and stay protobuf.
-- **Three kinds of reply.** In overload most replies are refusals, and one takes 35 bytes.
+- **Three kinds of reply.** In overload most replies are refusals, and one takes 42 bytes.
 - **`Ack` and `HostLoad` are frames of their own,** so that step 2 can send them once a write. A sublease should become a message of the link in the same way, and has no place in `Work`.
 
 ## What it gains by itself
@@ -35,6 +35,8 @@ Instructions are from callgrind. Times are the range of two runs of each on a fu
 | frames | 481 | 2,000 | 2,100 | 170 to 230 |
 
 So a hop saves about 0.9 µs with warm caches, and pays 0.1 for the 136 more bytes through TLS, at 0.8 µs a kilobyte. The profile of a real router charges protobuf 3 µs, so cold caches should widen the gain. That is not measured yet.
+
+An answer has since gained four bytes.
 
 A wrong guess: that checking texts for UTF-8 would be free. Protobuf's own check took a quarter of the instructions, for three short names. Boost's inline decoder took the total from about 2,400 to 2,000.
 The check stays, since a host's name that is not UTF-8 would make a stock gRPC client fail to parse the whole response.
@@ -53,4 +55,4 @@ What the types leave to those steps:
 
 - A payload of 4 KB or more travels in a frame of its own today, and from 16 KB it is encrypted once for both hops. The link can do the same by emptying `request.payload` and `request.candidates` before `Write`. `Keep` copies, so a slot should take such a buffer over instead.
 - `Measure` fails for a request that is over a limit. The library must turn that into the caller's error, which the gateway gives today.
-- A product's deadline, in each response today, is already in pulses. Overages, and what admission and ejection add to replies, start in tails, and move into the layout if most requests have them.
+- A product's deadline, in each response today, is already in pulses. `Reply.empty` can be read off the ranking's sizes. Overages start in the tail.

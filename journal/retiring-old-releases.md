@@ -20,3 +20,7 @@ A restore by 0.4.0 is still entered in the lineage, or nodes of 0.5.0 that hold 
 A state of 0.3.0 no longer sets its cells' allowances aside. Its caps count as a cut, so an unheard region is assumed to spend in full.
 
 **What stays for 0.5.0.** Three flags that are always set, `lease_shrinks`, `leases_shrink` and `heeds_unlisted_drains`, and the lineage's dates.
+
+**The tests that went,** as read by someone who did not write the change. Those of former allowances, drains and matchers, of an earlier command's conflicts, and of reports, clocks and pulses of 0.4.0 have no subject left.
+Those of stored forms and restores of 0.4.0 still check that such data opens, and now also that it gives up no change. `ADrainEndsWithItsHost` asserted the bug.
+One gap is left: no test runs a real node of 0.4.0 against this release, so its refusal is shown only by `EarlierRelease.*`.

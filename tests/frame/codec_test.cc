@@ -180,10 +180,12 @@ TEST(Layout, IsAHeadOfLittleEndianNumbersAndThenTheSections) {
             "0201000000000000"  // id
             "0300000000000000"  // sent_at
             "ffffffff"          // queueing_delay
+            "00000000"          // core_wait
             "0000000000"        // no lane_time
             "00"                // provisional
             "01000000"          // the tail's size
-            "070001"            // reason, casualties, gateway_cut_off
+            "0700"              // reason, casualties
+            "00000100"          // its four flags
             "0400"              // the region's size
             "54"
             "65617374");

@@ -73,7 +73,7 @@ constexpr void Fields(Is<Work> auto& of, auto& io) {
 constexpr void Fields(Is<Cancel> auto& of, auto& io) { io.Fixed(of.id, of.key); }
 
 constexpr void Fields(Is<Reply> auto& of, auto& io) {
-  io.Fixed(of.id, of.sent_at, of.queueing_delay, of.lane_time, of.provisional);
+  io.Fixed(of.id, of.sent_at, of.queueing_delay, of.core_wait, of.lane_time, of.provisional);
   io.template Bytes<kMaxBytes>("tail", of.tail);
 }
 
@@ -96,7 +96,7 @@ constexpr void Fields(Is<Answer> auto& of, auto& io) {
 
 constexpr void Fields(Is<Refusal> auto& of, auto& io) {
   Fields(of.reply, io);
-  io.Fixed(of.reason, of.casualties, of.gateway_cut_off);
+  io.Fixed(of.reason, of.casualties, of.short_of_cores, of.under_limit, of.gateway_cut_off, of.queues_full);
   io.template Text<kMaxNameBytes>("region", of.region);
 }
 

@@ -167,6 +167,8 @@ struct Reply {
   Time sent_at;
   // Of a first reply: how long it and the work lay unread, at the sender and below it.
   Duration queueing_delay{};
+  // The part of that in which their readers were running or waiting for a core.
+  Duration core_wait{};
   // Of a final reply, if the ranker ran: the lane time that the work took.
   std::optional<Duration> lane_time;
   // A final reply follows. With a refusal: try elsewhere too, though a host may yet answer.
@@ -214,8 +216,12 @@ struct Refusal {
   v1::Refusal::Reason reason = v1::Refusal::REASON_UNSPECIFIED;
   // How many hosts this copy may have crashed or hung so far.
   uint8_t casualties = 0;
+  // From a matcher, as in `wire::Reply`.
+  bool short_of_cores = false;
+  bool under_limit = false;
   // From a gateway, as in `v1::Refusal`.
   bool gateway_cut_off = false;
+  bool queues_full = false;
   std::string_view region;
 
   bool operator==(const Refusal&) const = default;

@@ -1,5 +1,7 @@
 # A line for each scorer
 
+**This is not in the product yet.** It is commit dce178d8, which the next one reverts. Eight simulated fault tests failed with it, untraced, and several of those also fail on other seeds without it. Revert the revert, and trace them.
+
 ## The problem
 
 A host measured its baseline, and every other scorer against that. So a change of the baseline's figure moved them all, and five rules undid that where it was wrong:

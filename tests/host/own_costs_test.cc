@@ -1,4 +1,4 @@
-// Each scorer's cost is measured by its own calls, whatever the baseline's do.
+// What a host makes of calls that do not take what the policy says.
 #include <cmath>
 #include <ranges>
 
@@ -53,24 +53,7 @@ TEST_F(OwnCosts, RequestsThatAreTwentyTimesDearerUnstatedGetNoBaselineRefused) {
     Load(200, 5s);
     Load(200, 30s);
     EXPECT_DOUBLE_EQ(Share("deep") + Share("quick"), 1) << allowance;
-    EXPECT_GT(Share("deep"), allowance / 3) << allowance;
   }
-}
-
-// Its matcher then sends the host no more baselines, since others are cheaper for those.
-TEST_F(OwnCosts, AStallOfTheLastBaselinesLeavesTheHeavyScorersFigureAlone) {
-  item_us_ = {{"light", 4}, {"heavy", 500}};
-  Begin(0.9, 500);
-  Load(50, 5s);
-  item_us_["light"] = 20;
-  Load(50, 300ms);
-  item_us_["light"] = 4;
-  const ScorerKey heavy = pace().keys()[pipeline().catalog().FindScorer("heavy").value()];
-  for (int call = 0; call < 1000; ++call) {
-    pace().Observe(now_, heavy, {{10}, {10}, 10ms});
-    RunFor(15ms);
-  }
-  EXPECT_NEAR(pace().PlannedCallOf(heavy, 20).amount, 10, 0.5);
 }
 
 TEST_F(OwnCosts, ARankerThatReturnsOnlyItsBestHasItsFixedPartToldFromItsItems) {

@@ -7,22 +7,20 @@
 #include <string>
 #include <vector>
 
-#include "tariff/cost/call_cost.h"
 #include "tariff/cost/unit_costs.h"
 #include "tariff/cost/warm_cost.h"
 #include "tariff/cost/worst_case.h"
 
 namespace tariff {
 
-// What each of one product's scorers costs on a host, by that scorer's own calls. Only finished work counts,
-// never waiting, so load cannot make a figure drift.
+// Learns what one product's calls cost on a host: a fixed part, and lane time for each unit of their items'
+// estimated cost. Baselines, which every request has, measure the host as a whole; each scorer's calls
+// measure that scorer against it. So a host that turns slow is known to be slow for every scorer at once.
+// Only finished work counts, never waiting, so load cannot make it drift.
 //
-// Work that is thought slow is not run, and so could never prove otherwise. A figure therefore lasts only as
-// long again as it had held, from 0.4 to 5 s, and is then stale. Work is then chosen by the policy's figure,
-// if that is lower, but calls are still sized and metered by the measured one.
-//
-// The baseline runs most often, so it warns of a change in the whole host. If it has slowed since a scorer's
-// last call, the next one has room for the same. If it has sped up, that scorer's figure is stale.
+// Work that is thought slow is not run, and so could never prove otherwise. A figure that nothing has
+// confirmed for a while is therefore stale. Work is then chosen by the policy's figure, if that is lower,
+// but calls are still sized and metered by the measured one.
 class Pace {
  public:
   // One finished call.
@@ -39,8 +37,6 @@ class Pace {
     int counted = 0;
     // The part of `asked` that was warm. Estimates and paces are those of cold items.
     Compute warm{};
-    // An earlier call has shown each request to be unusual.
-    bool repeat = false;
   };
 
   // Short lists pass for cheap items, which matters where a call cannot be stopped. A ranker in the host's
@@ -58,8 +54,7 @@ class Pace {
     Compute of_dearest_list;
     Compute of_full_list;
     // Worst cases, which calls allow for only as far as baselines stay on time: of a list that turns full and
-    // ten times dearer than the policy says, and of the last overspend or a slowed host. Each is 0 if there
-    // is no such risk.
+    // ten times dearer than the policy says, and of the last overspend. Each is 0 if there is no such risk.
     Compute worst_of_full_list;
     Compute worst_seen;
   };
@@ -85,10 +80,10 @@ class Pace {
   // Whether the scorer has not run for so long that even the policy's figure may be what keeps it out.
   bool DueForProbe(Time now, ScorerKey key) const;
 
-  bool Unmeasured(ScorerKey key) const { return !At(key).cost.measured(); }
+  bool Unmeasured(ScorerKey key) const { return (key == baseline_ ? host_ : At(key).tracker).fresh(); }
 
   // As measured.
-  float Of(ScorerKey key) const { return At(key).stated * At(key).cost.factor(); }
+  float Of(ScorerKey key) const;
   Bounds BoundsOf(ScorerKey key, Compute estimated) const;
   Compute Fixed(ScorerKey key) const;
   const WarmCost& Warm(ScorerKey key) const { return At(key).warm; }
@@ -101,28 +96,80 @@ class Pace {
   // What one more request adds to the fixed parts, which is less than its share of them.
   Compute PlannedShareOfFixed(ScorerKey key) const;
   // The fixed part of a call that nobody shares.
-  Compute PlannedFullCall(ScorerKey key) const;
+  Compute PlannedFullCall(ScorerKey key) const { return PlannedFixed(key); }
   // Such a call with its items, at the policy's estimate.
   Compute PlannedCallOf(ScorerKey key, int items) const {
     return PlannedFullCall(key) + ItemByPolicy(key) * (PlannedFactor(key) * static_cast<float>(items));
   }
 
  private:
+  // A Kalman filter on `took = factor * work + fixed`, in which both are steady but for rare jumps. Its state
+  // is the factor's logarithm, and the fixed part in milliseconds.
+  class Tracker {
+   public:
+    explicit Tracker(Time since = kLongAgo) : at_(since) {}
+
+    // Before the first Observe, if there is a fixed part: a guess, which the first call may overturn.
+    void GuessFixed(float fixed, float work, float took);
+    // If it is stale, a quick call is believed at once, as far down as the time that was `planned`.
+    // If the factor is `suspect`, a jump upwards is its alone. Returns by how much it then rose, or else 1.
+    float Observe(Time now, float work, float took, float noise, float planned, bool suspect);
+    // For a change of the units in which `work`, or both it and `took`, are counted.
+    void ScaleFactor(float by) { factor_ *= by; }
+    void ScaleFixed(float by);
+    void Scale(float by);
+    void MarkStale() { stale_ = true; }
+    void MarkMeasured(Time now) {
+      fresh_ = false;
+      at_ = now;
+    }
+
+    bool fresh() const { return fresh_; }
+    bool stale() const { return stale_; }
+    // Of those that it has observed, up to a few.
+    int calls() const { return calls_; }
+    Time at() const { return at_; }
+    float factor() const { return factor_; }
+    float fixed() const { return fixed_; }
+
+   private:
+    // Both parts have changed by this factor, and the call that showed it should now take `expected`.
+    void Jump(float by, float expected, float noise);
+
+    float factor_ = 1;
+    float fixed_ = 0;
+    float factor_variance_ = 0.05F;
+    float fixed_variance_ = 0;
+    float covariance_ = 0;
+    float surprise_ = 0;
+    int calls_ = 0;
+    bool fresh_ = true;
+    bool stale_ = false;
+    Time at_;
+  };
+  // The highest pace that has held for a whole spell, so neither a first guess nor a stall. It fades slowly.
+  struct Dearest {
+    void Observe(Time now, float latest);
+
+    float pace = 0;
+    // Of the spell under way.
+    Time since = kLongAgo;
+    int calls = 0;
+    float lowest = 0;
+  };
   struct Known {
     std::string name;
     // The policy's figures.
     float item_cost_us = 0;
     float stated = 1;
-    CallCost cost;
-    // The baseline's factor at this scorer's last call.
-    float baseline_then = 1;
+    // Unused for the baseline's first scorer.
+    Tracker tracker;
     float companions = 0;
     // The greatest share of its items that has lately come back from a call.
     float most_returned = 1;
     // After few have come back, so many calls must return theirs before the pace holds for full lists.
     int full_calls_wanted = 0;
-    // The highest pace that has held for a spell, so neither a first guess nor a stall. It fades slowly.
-    double dearest = 0;
+    Dearest dearest{};
     // The most that an item which exists may take, by the latest calls. It rises at once, and falls by steps.
     Compute counted_bound{std::numeric_limits<float>::infinity()};
     // 0 if the policy declares none.
@@ -133,16 +180,22 @@ class Pace {
 
   Known& At(ScorerKey key) { return known_[key - first_key_]; }
   const Known& At(ScorerKey key) const { return known_[key - first_key_]; }
+  void Rebase();
   void Restate(ScorerKey key, float item_cost_us, float stated);
+  // No other scorer's measured figure changes.
+  void ScaleAlone(ScorerKey key, float by);
   // Learns what warmth saves. Returns the cold call that would have taken as long, once that is known.
   std::optional<Observation> AsCold(ScorerKey key, Observation call);
   // The cost of the items that the call scored, unless it says nothing new.
   std::optional<Compute> Scored(ScorerKey key, const Observation& call);
   Compute ItemByPolicy(ScorerKey key) const { return {At(key).item_cost_us * 1e-3F * At(key).stated}; }
   void BoundByCount(ScorerKey key, const Observation& call);
+  float Factor(ScorerKey key) const { return host_.factor() * At(key).tracker.factor(); }
+  // Whether the scorer still runs though baselines have stopped, so that their stale figure is no guide to
+  // it.
+  bool RunsAlone(ScorerKey key) const;
   float PlannedFactor(ScorerKey key) const;
-  // How many times slower the baseline has become since the scorer's last call.
-  float Slowed(ScorerKey key) const { return At(baseline_).cost.factor() / At(key).baseline_then; }
+  Compute PlannedFixed(ScorerKey key) const;
 
   bool calls_cost_;
   ShortLists lists_;
@@ -150,9 +203,12 @@ class Pace {
   // By key. It grows only with new names.
   std::vector<Known> known_;
   std::vector<ScorerKey> keys_;
+  Tracker host_;
   Time aged_at_ = kLongAgo;
-  // The baseline's first scorer.
+  // The scorer that `host_` follows, and the policy's.
   ScorerKey baseline_ = first_key_;
+  ScorerKey next_baseline_ = first_key_;
+  int next_baselines_calls_ = 0;
 };
 
 }  // namespace tariff

@@ -222,11 +222,6 @@ void RequestCosts::Report(v1::Measured& measured, bool in_full) const {
   }
 }
 
-bool RequestCosts::Unusual(int scorer) const {
-  const float times = plan_.item[scorer] / (lines_[scorer].estimate * lines_[scorer].pace);
-  return lines_[scorer].timed && (times > kTolerated || times < 1 / kTolerated);
-}
-
 bool RequestCosts::ShowsUnit() const {
   const Line& first = lines_[first_scorer()];
   return !first.prior || first.timed;

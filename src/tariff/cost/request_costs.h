@@ -77,8 +77,6 @@ class RequestCosts {
   }
   // The estimate is a prior or an unusual statement, so its error says nothing of the host.
   bool Unproved(int scorer) const { return lines_[scorer].prior || lines_[scorer].usual > Compute{}; }
-  // Its own calls have shown that it costs far more or less than most.
-  bool Unusual(int scorer) const;
   // Its forecast may have come of short lists.
   bool Suspect(int scorer) const {
     return lines_[scorer].bounds.of_full_list > Estimate(scorer, 1) * lines_[scorer].pace;

@@ -145,7 +145,9 @@ void Job::Reprice(const Pace& pace) {
 
 void Job::UseTrials(Time now, Compute longest, Pace& pace) {
   bool any = false;
-  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+  for (int offset = 0; offset < catalog().scorer_count(); ++offset) {
+    // The others' paces are relative to the first scorer's.
+    const int scorer = (costs_.first_scorer() + offset) % catalog().scorer_count();
     const float item_us = progress_.listwise(scorer) ? ranking_->TrialItemUs(scorer) : 0;
     if (!(item_us > 0 && std::isfinite(item_us)) || catalog().Using(scorer) == 0) continue;
     const int items = ShortestStage(catalog(), scorer);

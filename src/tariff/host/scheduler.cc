@@ -58,7 +58,7 @@ void Scheduler::AgePace(Time now, Pace& pace) {
 
 void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallResult& result) {
   Pace& pace = paces_.Of(call.scorer);
-  Pace::Observation seen{.requests = call.requests, .suspect = true, .repeat = true};
+  Pace::Observation seen{.requests = call.requests, .suspect = true};
   bool telling = true;
   const bool first = !lanes_.interruptible() && pace.Unmeasured(call.scorer);
   for (size_t index = 0; index < call.parts.size(); ++index) {
@@ -92,7 +92,6 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     seen.returned += costs.Estimate(batch.scorer, part.returned.value_or(part.scored));
     seen.counted += part.returned.value_or(job->CandidatesIn(batch));
     seen.took += part.took;
-    seen.repeat = seen.repeat && costs.Unusual(batch.scorer);
     seen.suspect = seen.suspect && costs.Suspect(batch.scorer);
   }
   const bool overran = Millis(now - call.start) > kOverrun * Millis(call.expected) + kSlackMs;

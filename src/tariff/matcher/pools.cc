@@ -348,8 +348,16 @@ void Pools::Survey(const Pipeline& pipeline, Stock& stock, Figures& figures, std
     return Median(
         witnesses, [&](int place) { return figures.At(place, column); }, otherwise);
   };
+  const int base = figures.baseline_scorer;
+  const float stated_base = 1 / pipeline.Speed(hardware, base);
+  const float base_pace = median(base, stated_base);
   for (int scorer = 0; scorer < figures.scorers; ++scorer) {
-    stock.pace[scorer] = median(scorer, 1 / pipeline.Speed(hardware, scorer));
+    const auto ratio = [&](int place) {
+      return figures.At(place, base) > 0 ? figures.At(place, scorer) / figures.At(place, base) : 0;
+    };
+    stock.pace[scorer] =
+        base_pace *
+        (scorer == base ? 1 : Median(witnesses, ratio, 1 / pipeline.Speed(hardware, scorer) / stated_base));
     stock.call[scorer] = {median(figures.scorers + scorer, 0)};
   }
   figures.baseline_call_ms = median(2 * figures.scorers, 0);

@@ -233,6 +233,15 @@ TEST_P(SickReplica, IsNotWhatAFloodOfBadRequestsMakesOfAnyHost) {
   }
 }
 
+TEST_P(SickReplica, IsNotWhatTheyMakeOfAHostThatIsAloneInItsPool) {
+  const auto bad = [](uint64_t request) { return Drawn(0.5, request); };
+  const auto calls = [&](std::string_view fleet) {
+    return Clinic(fleet, [&](const Node&, uint64_t request) { return If(bad(request)); }).CallsARequest();
+  };
+  EXPECT_LT(calls("regions.east = { hosts = { gen2 = 3, gen3 = 1 }, rate = 200 }"),
+            calls("regions.east = { hosts = { gen2 = 4 }, rate = 200 }") + 0.005);
+}
+
 // As with one caller's affinity key, each bad request comes to the same host first.
 TEST_P(SickReplica, IsNotWhatOneBadCallerMakesOfItsHost) {
   std::map<uint64_t, bool> bad;

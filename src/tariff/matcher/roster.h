@@ -176,6 +176,8 @@ class Roster {
 
   const Use& UseAt(Time now);
   Peers PeersOf(Time now, Place place) const;
+  // The shares of faults of the other fit hosts, in all pools.
+  std::vector<float> SharesBeside(Time now, const Member& member) const;
   Member& At(Place place) { return pools_[place.first].hosts[place.second]; }
   const Member& At(Place place) const { return pools_[place.first].hosts[place.second]; }
   HostView& View(Place place) { return market_.View(At(place).id); }

@@ -10,6 +10,18 @@ constexpr Duration kUsualLasts = FromMillis(250);
 
 }  // namespace
 
+std::vector<float> Roster::SharesBeside(Time now, const Member& member) const {
+  std::vector<float> shares;
+  for (const auto& pool : pools_) {
+    for (const Member& other : pool.hosts) {
+      if (&other != &member && other.peer != nullptr && other.fitness != Fitness::kOut &&
+          !other.outlier.Ejected(now) && other.outlier.Known(now))
+        shares.push_back(other.outlier.share());
+    }
+  }
+  return shares;
+}
+
 Roster::Peers Roster::PeersOf(Time now, Place place) const {
   Peers peers;
   std::vector<float> shares;
@@ -22,6 +34,8 @@ Roster::Peers Roster::PeersOf(Time now, Place place) const {
       if (other.outlier.Known(now)) shares.push_back(other.outlier.share());
     }
   }
+  // Without peers in its pool, a host would be a suspect wherever many requests are bad or find nothing.
+  if (shares.empty()) shares = SharesBeside(now, At(place));
   if (shares.empty()) return peers;
   const auto median = shares.begin() + (std::ssize(shares) - 1) / 2;
   std::ranges::nth_element(shares, median);

@@ -89,7 +89,7 @@ TEST(ShortCallers, GetNoOtherRequestRefusedThatHasTimeToWait) {
 }
 
 // For 1.5 s in every 5, baselines are 1.2 times what the hosts can do. Three in ten are a batch of little
-// value, with the time to wait that out.
+// value, with the time to wait that out. One seed's share scatters by 0.6%, so it takes many to tell.
 TEST(ShortCallers, PassAQueueOfOthersThatABurstHasBuilt) {
   std::string fleet = R"(
       deadline_ms = 1000
@@ -100,7 +100,7 @@ TEST(ShortCallers, PassAQueueOfOthersThatABurstHasBuilt) {
                     at + 5, ", 227]");
   Scenario scenario = Script(22s, fleet + "] }");
   std::vector<RecordRow> rows;
-  for (scenario.seed = 1; scenario.seed <= 9; ++scenario.seed) {
+  for (scenario.seed = 1; scenario.seed <= 54; ++scenario.seed) {
     std::set<uint64_t> ids;
     sim::Options options = SomeGiving(scenario, 120ms, 7, &ids);
     options.traffic = [&ids, traffic = options.traffic](int region, int shard, int shards) {

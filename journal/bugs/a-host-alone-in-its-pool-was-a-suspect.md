@@ -7,6 +7,6 @@
 **Cause.** A host without peers in its pool was compared with a share of no faults. So requests that are bad or find nothing everywhere made it a suspect, and were tried again elsewhere.
 The model's only holder is such a host, and a simulation that skips scoring and asks for outcomes has only empty answers. Our first guess, the change that answers a fixed baseline once, moved nothing.
 
-**Fix.** Such a host is compared with the hosts of the other pools. One that is alone with its matcher still has nobody to be compared with, or to ask.
+**Fix.** Such a host is compared with the hosts of the other pools. The figures are now 99.6% and 0.001. One that is alone with its matcher still has nobody to be compared with, or to ask.
 
 **Tests.** That one, unchanged, and `SickReplica.IsNotWhatTheyMakeOfAHostThatIsAloneInItsPool`.

@@ -86,3 +86,20 @@ Routers keep an eighth of their places for requests that are due within a second
 
 `SlowMachine.WithHostsMatchersAndAGateway*` began to lose two answers on its seed, and on none of nine others. A machine that keeps stalling had used up a gateway's resends, and requests that their matcher had warned of got no copy.
 Those may now use the budget's last quarter at their last useful moment, as hedges do. Allowing that in crowded cells too cost an overloaded fleet a quarter of its work.
+
+## A second fault after a squeeze
+
+`ResendBudget.IsBackForAFault*` pauses a region's hosts 1.8 s after a squeeze. It began to lose answers on three times as many seeds, though the budget was back by then.
+In the failing runs that we traced, callers still favoured one of two gateways. The other's lag is a mean over samples, and without requests it gets few.
+So one gateway had to resend most of the region's requests, and stopped at three quarters of its burst. We did not find out why the window makes that more common.
+
+| simulated | seeds of the first 48 that lose answers | of 96 | most lost |
+| --- | --- | --- | --- |
+| 0.5.0 | 2 | 6 | 68 |
+| with the window | 11 | 19 | 39 |
+| Lag falls by time alone, once the last five steps are far below it. Or once their median is. | 5, or 6 | | 16, or 9 |
+| **A copy whose cell's hosts have stopped may use the last quarter, unless messages wait.** | 2 | 7 | 13 |
+| The same, with half a burst more. | 2 | | 3 |
+
+Two wrong guesses changed nothing on 24 seeds: that a strained gateway readmits its ejected matchers, and that it is denied the last copy above.
+Callers are still slow to return to a gateway that has lagged.

@@ -15,3 +15,7 @@ All figures are simulated.
 | Their baselines' spend is. | 12 |
 | That, and few of the gateway's recent refusals came from hosts with allowance to spare. | 8 |
 | That of baselines, and a third of the time is left. | 0, and 0 of 40 others |
+
+With the admission window, one seed of the 40 had one false refusal again. Its cell was stalling, and whether it said so changed from reply to reply.
+A gateway now remembers that for a second, as it did for the cell's neighbours. Only the reason's name changes. No seed of 100 has a false one.
+The price: a cell that is truly full is called `NO_TIME` for a second after it has reported a stall.

@@ -273,8 +273,11 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
     const bool starved =
         reply.short_of_cores() || (full && starved_cells_.Burden(now, matcher, parts_.mesh.peers())) ||
         call->claim.waited.whole + below > call->deadline / 3 || admission_.Level(now, matcher.region) >= 1;
-    // Full hosts refuse at once. A request that has lost most of its time first has met a stall.
-    if (full && (reply.under_limit() || call->due - now < call->timeout / 3)) call->stalled = true;
+    // Full hosts refuse at once. A request that has lost most of its time first has met a stall, and so
+    // has one whose cell has only just said that it stalls, since that comes and goes from reply to reply.
+    if (full &&
+        (reply.under_limit() || starved_cells_.Has(now, matcher) || call->due - now < call->timeout / 3))
+      call->stalled = true;
     const auto reason =
         starved && (full || stated == v1::Refusal::NO_TIME) ? v1::Refusal::OVERLOADED : stated;
     return dispatcher_.OnRefusal(now, matcher, reply.id(), reason,

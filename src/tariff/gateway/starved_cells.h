@@ -15,6 +15,11 @@ class StarvedCells {
     until_[CellOf(matcher)] = now + kWindow;
   }
 
+  bool Has(Time now, const Peer& matcher) const {
+    const auto found = until_.find(CellOf(matcher));
+    return found != until_.end() && now < found->second;
+  }
+
   // Whether the matcher's cell is full because they stand still: they are half of its region, not counting
   // it.
   bool Burden(Time now, const Peer& matcher, const std::vector<Peer*>& peers) const {
@@ -22,9 +27,7 @@ class StarvedCells {
     int balance = 0;
     for (const Peer* peer : peers) {
       if (!peer->Is(wire::Hello::MATCHER) || peer->region != matcher.region) continue;
-      const auto found = until_.find(CellOf(*peer));
-      const bool other = CellOf(*peer) != CellOf(matcher);
-      balance += other && found != until_.end() && now < found->second ? 1 : -1;
+      balance += CellOf(*peer) != CellOf(matcher) && Has(now, *peer) ? 1 : -1;
     }
     return balance >= 0;
   }

@@ -341,6 +341,10 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
     if (kind_ == Peers::kRouters && request.message.has_work() && !down &&
         now >= LastUseful(request) - RhythmOf(request).patience * 3 / 2 && !hop_.crowded())
       return BudgetOf(request).Affords(Need::kLastChance);
+    // So may a copy whose cell's hosts have stopped, unless messages wait. One gateway may be carrying a
+    // whole region's requests, since callers are slow to return to one that has lagged.
+    if (kind_ == Peers::kRouters && troubled != nullptr && !down && lag() < rhythm_.pulse)
+      return BudgetOf(request).Affords(Need::kLastChance);
     if (!down && troubled == nullptr && IsQueued(request)) return BudgetOf(request).AffordsForQueue();
     return BudgetOf(request).Affords(down ? Need::kPeerIsDown : Need::kPeerIsSilent);
   };

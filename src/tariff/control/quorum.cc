@@ -189,6 +189,7 @@ void Quorum::Release(Time now) {
   });
   if (newest == unreleased_.rend()) return FailUnsaved(now);
   released_ = *newest;
+  released_at_ = now;
   unreleased_.erase(unreleased_.begin(), newest.base());
   mesh_.OfferVersion();
   for (Waiting& waiting : std::exchange(waiting_, {})) {

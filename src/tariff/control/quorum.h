@@ -50,6 +50,8 @@ class Quorum {
 
   // The newest version that routers may have, or null.
   const SnapshotPtr& released() const { return released_; }
+  // When a majority was found to have saved that version, or kNever if none had to.
+  Time released_at() const { return released_at_; }
   // One that was released before this process began.
   void NoteReleased(const SnapshotPtr& version) {
     if (!released_) released_ = version;
@@ -140,6 +142,7 @@ class Quorum {
   std::set<std::string> heard_;
 
   SnapshotPtr released_;
+  Time released_at_ = kNever;
   // The newest that this process has put in its folder.
   Version saved_{};
   bool save_fails_ = false;

@@ -132,7 +132,9 @@ TYPED_TEST(Frames, ThatAreKeptOutlastTheirBytesAndAMoveOfTheirStorage) {
 // Converts to any member, so that the most of them which make a `Part` count its members.
 struct AnyMember {
   template <class T>
-  operator T() const;  // NOLINT(google-explicit-constructor)
+  operator T() const {
+    return T();
+  }  // NOLINT(google-explicit-constructor)
 };
 template <class Part, class... Members>
 constexpr size_t MembersOf() {

@@ -264,16 +264,18 @@ template <class Frame>
   SectionSize size;
   Fields(std::as_const(frame), size);
   // A small string lies within its object, and would leave the views behind when that is moved.
-  if (storage.size() < size.bytes) storage.resize(std::max(size.bytes, sizeof storage));
+  if (storage.size() < size.bytes) storage.resize(std::max(size.bytes, sizeof(std::string)));
   Keeper keeper(storage.data());
   Fields(frame, keeper);
 }
 
+// NOLINTBEGIN(bugprone-macro-parentheses): the argument is a type.
 #define TARIFF_FRAME(Frame)                              \
   template absl::StatusOr<size_t> Measure(const Frame&); \
   template void Write(const Frame&, std::span<char>);    \
   template absl::Status Parse(std::string_view, Frame&); \
   template void Keep(Frame&, std::string&)
+// NOLINTEND(bugprone-macro-parentheses)
 TARIFF_FRAME(Call);
 TARIFF_FRAME(Work);
 TARIFF_FRAME(Cancel);

@@ -177,7 +177,7 @@ def test_the_demos_hints_work_and_ctrl_c_cleans_up():
             assert result.returncode == 0, welcome + result.stderr
             assert "/gen" in result.stdout
             status = ["sh", "-ec", f"{hints[0]}; tariff status"]
-            lost = re.compile(r"^europe +\S+ +\?/4", re.MULTILINE)
+            lost = re.compile(r"^europe +\S+( when last heard)? +\?/4", re.MULTILINE)
             wait_for(lambda: lost.search(subprocess.check_output(status, text=True)), "the loss of a region")
             subprocess.run(["sh", "-ec", "\n".join(hints[:2])], stdout=subprocess.DEVNULL, check=True)
             subprocess.run(["sh", "-ec", hints[-1]], check=True)

@@ -291,7 +291,7 @@ class ServedModel final : public Model {
     if (timed_out && due != kNever) patience_->OnTimeout(Now(), patience);
     if (timed_out || response.ok()) {
       // After a timeout the server may still be computing, so it gets no work until it has passed a check.
-      if (!scouts) gone_ = true;
+      if (timed_out || !scouts) gone_ = true;
       outdated_ = true;
       response =
           absl::UnavailableError(timed_out ? "the server did not answer in time"

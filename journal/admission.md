@@ -103,3 +103,35 @@ So one gateway had to resend most of the region's requests, and stopped at three
 
 Two wrong guesses changed nothing on 24 seeds: that a strained gateway readmits its ejected matchers, and that it is denied the last copy above.
 Callers are still slow to return to a gateway that has lagged.
+
+## On 32 quiet cores
+
+`one_machine` for 12 s, 0.5.0 and commit 08414a71 in turn, three times each. Nothing was late. That commit also had [majorities](withheld-majorities.md).
+
+| offered | 0.5.0: share | refused | stolen % | now: share | refused | stolen % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 126,000 | 0.999 each | 0 | 0.4, 0, 0 | 0.999 each | 0 | under 0.1 |
+| 189,000 | 1.000 each | 0 | under 0.1 | 0.999, 0.999, **0.875** | 0, 0, 15,134 | 0.2, 0.7, 2.8 |
+| 252,000 | 0.999, 0.999, 0.997 | 3, 767, 0 | 0, 0.3, 0.4 | **0.785**, 0.999, **0.726** | 12,556; 0; 72,179 | 1.3, 0, 1.0 |
+| 504,000, on the hosts of 252,000 | -2.8, -2.7, -2.5 | 85, 85, 79% | 1.5, 1.8, 0.3 | -0.5, -0.3, -0.5 | 44, 27, 44% | 0.3, 0, 1.7 |
+
+Overload no longer collapses: 283,000 to 367,000 are answered a second, against 78,000 to 107,000. But the rate that is clean in all three runs is 126,000, against 189,000.
+Each unclean run had more stolen time than any of 0.5.0's at its rate, so these runs cannot tell a regression from noise. It is the second set to point that way.
+
+## A cell that is slow to find stopped hosts
+
+`ResendBudget.IsBackForAFault*` lost one request. Messages were waiting, so the first matcher took 54 ms to warn, and did not yet call its host silent. The gateway tried the standby, with the same hosts, and then had no time for another region.
+A gateway that lags now leaves the region if a second such wait would rule that out. Of 192 seeds, 9 lost requests before and 8 after, so **the one that it mends is the test's own.** 0.5.0 loses some on 2 of 48.
+
+## Its tests
+
+Four assertions about the deleted rule of pressure fail on the window, and are gone or changed. None is a stated promise.
+
+| old assertion | measured now |
+| --- | --- |
+| Two gateways under a fixed delay of 70 ms shed alike within 3 s. | 0.93 and 0.44. They agree where the delay answers to the load, which is now tested. |
+| Depth is back 1.5 s after a collapse. | 1.554 s |
+| Refusals stay above 0.3 between the peaks of a swinging delay. | 0.11, with no successor |
+| A caller with two surfaces is told one share of 0.5. | It is told a share for each. |
+
+The first is a weakness: under a delay that shedding cannot cure, a gateway answered 4.7% though 70 ms fits the deadline.

@@ -1,5 +1,7 @@
 # Are the replaced tests as strict?
 
+This is a review of commit a51e49ce. The weaker fault tests were then [put back as they had been](withheld-majorities.md), and so were some limits of the [admission tests](admission.md#its-tests).
+
 A second, model-run review read each change and ran nothing. The rates are those of the changes' own entries.
 
 **Ten of the twelve tests that now run more seeds are weaker, one of them only in part.** Most allowed no miss on their seeds, and now allow many. More seeds do not make that as strict.

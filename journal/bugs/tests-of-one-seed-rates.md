@@ -1,5 +1,7 @@
 # Two limits that 0.5.0 met only on its seeds
 
+These replacements are at commit a51e49ce, and were [taken out again](../withheld-majorities.md). The rates of 0.5.0, and the bugs that they show, stand.
+
 Both tests already ran several seeds, but their limits lay at or under the usual result. We ran them on more seeds, in the simulator, and found no loss since 0.5.0.
 The scenarios are as they were. Each new limit comes from 0.5.0's figures alone, and 0.5.0 would break it by chance about once in a hundred times or less.
 

@@ -1,7 +1,5 @@
 #include "failures/cells.h"
 
-#include "failures/claims.h"
-
 #include <utility>
 
 namespace tariff::lab {
@@ -31,7 +29,7 @@ sim::Options Deploying(const PolicyEdit& first, const std::shared_ptr<wire::Poli
       config.matchers = config.coordinators = {};
     return MakeHost(std::move(config), network, ranker, lanes, ledger);
   };
-  return SharingClaims(std::move(options));
+  return options;
 }
 
 }  // namespace

@@ -18,21 +18,17 @@ TEST(FullRegion, KeepsItsTenSecondMeanOnATinyAllowance) {
 }
 
 // The hosts' windows first fill before there is a plan. Stalls are left out, since the way east leaves no
-// time for one. journal/bugs/tests-of-one-seed-rates.md has the limits.
+// time for one.
 TEST(FullRegion, SeldomRefusesAsItFills) {
   int64_t unanswered = 0;
-  int refusing_seeds = 0;
-  for (uint64_t seed = 1; seed <= 150; ++seed) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
     Scenario scenario = Script(2100ms, kTwoFullRegions);
     scenario.seed = seed;
     Trial trial(std::move(scenario), {{.noise = {.stalls_per_second = 0}}});
     trial.run().Finish();
-    EXPECT_EQ(trial.Sum(0s, 2100ms).late, 0) << seed;
     unanswered += trial.Unanswered();
-    refusing_seeds += trial.Unanswered() > 0 ? 1 : 0;
   }
-  EXPECT_LE(refusing_seeds, 14);
-  EXPECT_LE(unanswered, 32);
+  EXPECT_LE(unanswered, 2);
 }
 
 }  // namespace

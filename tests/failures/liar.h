@@ -31,11 +31,7 @@ class Liar : public Network {
 
 // Holds a restarted host to no version, so that the other rules are tried alone.
 struct LaxMemory final : VersionMemory {
-  explicit LaxMemory(std::shared_ptr<VersionMemory> memory) : whole(std::move(memory)) {}
-  Remembered Load(uint64_t fleet) const override { return {.claim = whole->Load(fleet).claim}; }
-  void Store(uint64_t fleet, const Remembered& served) override { whole->Store(fleet, served); }
-
-  std::shared_ptr<VersionMemory> whole;
+  std::optional<Version> Load(uint64_t /*fleet*/) const override { return Version{}; }
 };
 
 }  // namespace tariff::lab

@@ -66,67 +66,48 @@ TEST(RegionLoss, AGatewayThatIsCutOffLeavesTheOverflowToAnother) {
   EXPECT_EQ(trial.Unanswered(), 0);
 }
 
-// Cuts a node off in twelve ways, and returns after how many it was still idle a second later. That is
-// allowed only while the hosts are split between the matchers, one of which then gets all the work.
-int CutsThatLeaveIdle(Kind kind, uint64_t seed) {
-  Scenario scenario = Script(60s, "regions.east = { hosts = { gen2 = 3 }, rate = 150 }");
-  scenario.seed = seed;
-  Trial trial(scenario);
-  const char* answers = kind == Kind::kHost      ? "tariff_host_answers_total"
-                        : kind == Kind::kMatcher ? "tariff_matcher_answers_total"
-                                                 : "tariff_gateway_answers_total";
-  SCOPED_TRACE(testing::Message() << answers << ", seed " << seed);
-  const auto attached = [&](NodeId matcher) {
-    return trial.Metric(matcher, "tariff_matcher_attached_hosts");
-  };
-  int idle = 0;
-  for (const Duration cut : {100ms, 700ms, 1500ms, 7000ms}) {
-    for (const auto& [in, out] : {std::pair(true, true), {true, false}, {false, true}}) {
-      trial.run().RunUntil(trial.run().now() + 1370ms);
-      // Of the matchers, it is the one that feeds the hosts.
-      const bool second =
-          kind == Kind::kMatcher && trial.Metric(trial.Find(kind), "tariff_open_requests") == 0;
-      const NodeId victim = trial.Find(kind, second ? 1 : 0);
-      trial.engine().paths().SetLoss([victim, in = in, out = out](sim::MachineId from, sim::MachineId to) {
-        return (out && from == victim) || (in && to == victim) ? 1.0 : 0.0;
-      });
-      trial.run().RunUntil(trial.run().now() + cut);
-      trial.engine().paths().SetLoss(nullptr);
-      SCOPED_TRACE(testing::Message() << Millis(cut) << " " << in << out);
-      const auto after = [&](Duration wait) {
-        trial.run().RunUntil(trial.run().now() + wait);
-        return std::pair(trial.Metric(victim, answers), trial.Metric(victim, "tariff_open_requests"));
-      };
-      // By then, all that it held before the healing is past its deadline.
-      const auto old_work_ended = after(200ms);
-      const auto before = after(700ms);
-      const auto last = after(100ms);
-      // Hosts that have left a matcher stay away. It must be able to feed them all, which the next cut needs.
-      if (kind == Kind::kMatcher && attached(victim) == 0) {
-        EXPECT_EQ(trial.Metric(victim, "tariff_matcher_usable_hosts"), 3);
-        continue;
-      }
-      // One deep request can hold a lane for all of the last 100 ms, so taking more work counts too.
-      if (last.first > old_work_ended.first && last > before) continue;
-      ++idle;
-      EXPECT_NE(kind, Kind::kGateway);
-      for (const int matcher : {0, 1}) EXPECT_GT(attached(trial.Find(Kind::kMatcher, matcher)), 0);
-    }
-  }
-  trial.FinishAndCheck();
-  EXPECT_EQ(trial.Unanswered(), 0);
-  return idle;
-}
-
-// Whatever the phase of TCP's back-off and of the beats. A cut of about a host's timeout can split the hosts,
-// which leaves a node idle about four times in eight seeds: journal/bugs/tests-of-one-seed-links.md.
+// Whatever the phase of TCP's back-off and of the beats.
 TEST(SilentLink, CostsNoAnswerAndIsBackWithinASecondOfHealing) {
-  int idle = 0;
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
-    for (const Kind kind : {Kind::kHost, Kind::kMatcher, Kind::kGateway})
-      idle += CutsThatLeaveIdle(kind, seed);
+  for (const Kind kind : {Kind::kHost, Kind::kMatcher, Kind::kGateway}) {
+    Trial trial(Script(60s, "regions.east = { hosts = { gen2 = 3 }, rate = 150 }"));
+    const char* answers = kind == Kind::kHost      ? "tariff_host_answers_total"
+                          : kind == Kind::kMatcher ? "tariff_matcher_answers_total"
+                                                   : "tariff_gateway_answers_total";
+    for (const Duration cut : {100ms, 700ms, 1500ms, 7000ms}) {
+      for (const auto& [in, out] : {std::pair(true, true), {true, false}, {false, true}}) {
+        trial.run().RunUntil(trial.run().now() + 1370ms);
+        // Of the matchers, it is the one that feeds the hosts.
+        const bool second =
+            kind == Kind::kMatcher && trial.Metric(trial.Find(kind), "tariff_open_requests") == 0;
+        const NodeId victim = trial.Find(kind, second ? 1 : 0);
+        trial.engine().paths().SetLoss([victim, in = in, out = out](sim::MachineId from, sim::MachineId to) {
+          return (out && from == victim) || (in && to == victim) ? 1.0 : 0.0;
+        });
+        trial.run().RunUntil(trial.run().now() + cut);
+        trial.engine().paths().SetLoss(nullptr);
+        SCOPED_TRACE(testing::Message() << answers << " " << Millis(cut) << " " << in << out);
+        const auto after = [&](Duration wait) {
+          trial.run().RunUntil(trial.run().now() + wait);
+          return std::pair(trial.Metric(victim, answers), trial.Metric(victim, "tariff_open_requests"));
+        };
+        // By then, all that it held before the healing is past its deadline.
+        const auto old_work_ended = after(200ms);
+        const auto before = after(700ms);
+        const auto last = after(100ms);
+        // Hosts that have left a matcher stay away. It must be able to feed them all, which the next cut
+        // needs.
+        if (kind == Kind::kMatcher && trial.Metric(victim, "tariff_matcher_attached_hosts") == 0) {
+          EXPECT_EQ(trial.Metric(victim, "tariff_matcher_usable_hosts"), 3);
+          continue;
+        }
+        EXPECT_GT(last.first, old_work_ended.first);
+        // One deep request can hold a lane for all of the last 100 ms, so taking more work counts too.
+        EXPECT_GT(last, before);
+      }
+    }
+    trial.FinishAndCheck();
+    EXPECT_EQ(trial.Unanswered(), 0);
   }
-  EXPECT_LE(idle, 9);
 }
 
 TEST(Addresses, TheFirstOfEveryListCanBeGoneForGood) {

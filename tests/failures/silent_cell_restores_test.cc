@@ -1,8 +1,6 @@
 // Restores that a cell, or a part of one, cannot hear of.
 #include "failures/cells.h"
-#include "failures/folders.h"
 #include "failures/known.h"
-#include "tariff/budget/terms.h"
 
 namespace tariff::lab {
 namespace {
@@ -288,7 +286,6 @@ void RestoreAndForget(Cells& trial, const wire::State& backup) {
 
 // So do the coordinators.
 void RestoreAndForgetAll(Cells& trial, const wire::State& backup) {
-  LoseFolders(trial);
   const std::vector<NodeId> coordinators = trial.All(Kind::kCoordinator);
   trial.Kill(coordinators);
   RestoreAndForget(trial, backup);
@@ -308,66 +305,20 @@ TEST(KnownBugOfSilentCells, LeavesBaselinesToCellsThatHaveForgottenWhatTheyHad) 
   }
 }
 
-// Expects the budget to hold, and returns the lanes that are spent in the end.
-double LanesAfterTheOthersForget(int seed, bool restored_twice) {
-  SCOPED_TRACE(::testing::Message() << "seed " << seed << ", restored twice " << restored_twice);
-  Scenario scenario = Script(20s, kTwoBusyCells);
-  scenario.seed = seed;
-  Cells trial(scenario, WithASmallSecondCell(3));
-  const wire::State backup = GrowAndCutOffTheSecondCell(trial);
-  if (restored_twice) {
-    trial.Kill(trial.cell(0).matchers);
-    Restore(trial, backup, Version{500}, 8s);
-  }
-  RestoreAndForget(trial, backup);
-  trial.run().Finish();
-  EXPECT_LE(trial.MostLanes(2s, 20s), 1.05 * 3);
-  return trial.Lanes(17s, 20s);
-}
-
-// The bug shows on every seed after one restore, and on some after two. The limit on those is from
-// journal/bugs/tests-of-one-seed-silence.md.
 TEST(KnownBugOfSilentCells,
      NotEvenBaselinesPassTheBudgetAfterARestoreThoughTheOthersHaveForgottenWhatTheyHad) {
-  for (int seed = 1; seed <= 6; ++seed) {
-    const double lanes = LanesAfterTheOthersForget(seed, false);
-    KNOWN_TO_FAIL(EXPECT_GT(lanes, 0.9 * 3));
-  }
-  int underspent = 0;
-  for (int seed = 1; seed <= 24; ++seed)
-    underspent += LanesAfterTheOthersForget(seed, true) > 0.9 * 3 ? 0 : 1;
-  EXPECT_LE(underspent, 10);
-}
-
-// No matcher is heard when the planner claims its office, so nothing but the claim's release starts its wait.
-TEST(SilentCell, TheOthersWaitNoLongerThanALeaseAndAHoldingPeriodAfterThePlannersClaim) {
-  // For the claim to be saved and the grant to reach the hosts.
-  constexpr Duration kDelivery = 200ms;
-  int funded = 0;
-  Scenario scenario = Script(20s, kTwoBusyCells);
-  for (scenario.seed = 1; scenario.seed <= 32; ++scenario.seed) {
-    Cells trial(scenario, WithASmallSecondCell(3));
+  for (const bool twice : {false, true}) {
+    Cells trial(Script(20s, kTwoBusyCells), WithASmallSecondCell(3));
     const wire::State backup = GrowAndCutOffTheSecondCell(trial);
-    trial.Kill(trial.cell(0).matchers);
-    Restore(trial, backup, Version{500}, 8s);
-    Restore(trial, backup, Version{1000}, 10s);
-    const auto when = [&](Duration limit, const auto& holds) {
-      while (trial.run().now() < limit && !holds()) trial.Until(trial.run().now() + 10ms);
-      return trial.run().now();
-    };
-    const Duration claimed = when(13s, [&] { return trial.newest().version() > 1000; });
-    trial.Until(13s);
-    trial.Start(trial.cell(0).matchers);
-    trial.Until(15s);
-    const Duration granted =
-        when(20s, [&] { return trial.Metric(trial.cell(0).hosts[0], "tariff_host_allowance") > 0; });
-    // The known bug above leaves them nothing on about one seed in twelve.
-    if (granted == 20s) continue;
-    ++funded;
-    EXPECT_LE(granted - claimed, budget::NoShorter(budget::kLeaseTerm) + budget::kHoldingPeriod + kDelivery)
-        << scenario.seed;
+    if (twice) {
+      trial.Kill(trial.cell(0).matchers);
+      Restore(trial, backup, Version{500}, 8s);
+    }
+    RestoreAndForget(trial, backup);
+    trial.run().Finish();
+    EXPECT_LE(trial.MostLanes(2s, 20s), 1.05 * 3);
+    KNOWN_TO_FAIL_IF(!twice, EXPECT_GT(trial.Lanes(17s, 20s), 0.9 * 3));
   }
-  EXPECT_GE(funded, 24);
 }
 
 TEST(SilentCell, NorDoTheyIfNoMatcherOrCoordinatorRecallsWhatItHad) {
@@ -396,36 +347,21 @@ constexpr std::string_view kFiveCells = R"(
   regions.east = { hosts = { gen2 = 10 }, rate = 450 }
 )";
 
-// On some seeds the cells get far less. The limits on those are from
-// journal/bugs/tests-of-one-seed-silence.md.
 TEST(KnownBugOfSilentCells, LeavesEachCellThatStartsAfterARestoreAPartOfItsOwn) {
-  int underfunded = 0;
-  int refusing = 0;
-  Scenario scenario = Script(26s, kFiveCells);
-  for (scenario.seed = 1; scenario.seed <= 40; ++scenario.seed) {
-    SCOPED_TRACE(scenario.seed);
-    Cells trial(scenario);
-    trial.Until(4s);
-    for (int cell = 0; cell < 5; ++cell) trial.KillCell(cell);
-    Restore(trial, wire::State(trial.newest()), Version{1000}, 5s);
-    for (int cell = 0; cell < 4; ++cell) {
-      trial.Until(9s + cell * 3s);
-      trial.Start(trial.cell(cell).matchers);
-      trial.Start(trial.cell(cell).hosts);
-    }
-    trial.run().Finish();
-    EXPECT_LT(trial.Allowances(), 2.5 + 0.01);
-    EXPECT_EQ(trial.Sum(23s, 26s).late, 0);
-    KNOWN_TO_FAIL(EXPECT_GT(trial.Allowances(), 2 - 0.01));
-    // All but the dead hosts' spread.
-    const bool funded = trial.Allowances() > 2.5 - 1.1 * 0.5 - 0.01;
-    const bool refused = trial.Unanswered(23s) > 0;
-    EXPECT_FALSE(funded && refused);
-    underfunded += funded ? 0 : 1;
-    refusing += refused ? 1 : 0;
+  Cells trial(Script(26s, kFiveCells));
+  trial.Until(4s);
+  for (int cell = 0; cell < 5; ++cell) trial.KillCell(cell);
+  Restore(trial, wire::State(trial.newest()), Version{1000}, 5s);
+  for (int cell = 0; cell < 4; ++cell) {
+    trial.Until(9s + cell * 3s);
+    trial.Start(trial.cell(cell).matchers);
+    trial.Start(trial.cell(cell).hosts);
   }
-  EXPECT_LE(underfunded, 16);
-  EXPECT_LE(refusing, 13);
+  trial.run().Finish();
+  EXPECT_LT(trial.Allowances(), 2.5 + 0.01);
+  EXPECT_GT(trial.Allowances(), 2.5 - 1.1 * 0.5 - 0.01) << "all but the dead hosts' spread";
+  KNOWN_TO_FAIL(EXPECT_GT(trial.Allowances(), 2 - 0.01));
+  EXPECT_EQ(trial.Unanswered(23s), 0);
 }
 
 TEST(SilentCell, ThatReturnsAddsItsPartToThatOfCellsWhichHaveSinceForgotten) {

@@ -1,7 +1,4 @@
 // A matcher lends its part of a cap to its hosts, while it, they or the planner come and go.
-// journal/bugs/tests-of-one-seed-subleases.md derives how many runs of a test may miss.
-
-#include <algorithm>
 
 #include "failures/trial.h"
 
@@ -16,11 +13,6 @@ constexpr std::string_view kTight = "regions.east = { hosts = { gen2 = 48 }, bud
 NodeId BusiestMatcher(Trial& trial) {
   const auto answers = [&](NodeId matcher) { return trial.Metric(matcher, "tariff_matcher_answers_total"); };
   return std::ranges::max(trial.run().fleet().layout().Find(Kind::kMatcher), {}, answers);
-}
-
-Scenario Seeded(uint64_t seed, Scenario scenario) {
-  scenario.seed = seed;
-  return scenario;
 }
 
 TEST(Subleases, EveryBaselineIsServedForTenMinutesWithoutCoordinatorsOrTheStore) {
@@ -40,25 +32,20 @@ TEST(Subleases, EveryBaselineIsServedForTenMinutesWithoutCoordinatorsOrTheStore)
 }
 
 TEST(Subleases, AMatcherThatDiesOrStopsCostsNoBaseline) {
-  int refusing_runs = 0;
-  int idle_runs = 0;
   for (const std::string_view fleet : {kCapped, kTight}) {
-    for (uint64_t seed = 1; seed <= 30; ++seed) {
-      SCOPED_TRACE(testing::Message() << fleet << ", seed " << seed);
-      Trial trial(Seeded(seed, Script(7s, fleet)));
+    for (uint64_t seed = 1; seed <= 6; ++seed) {
+      Scenario scenario = Script(7s, fleet);
+      scenario.seed = seed;
+      Trial trial(scenario);
       trial.run().RunUntil(4s);
       seed % 2 == 0 ? trial.engine().Kill(BusiestMatcher(trial))
                     : trial.engine().Pause(BusiestMatcher(trial));
       trial.Finish();
-      EXPECT_EQ(trial.Sum(0s, 7s).late, 0);
-      EXPECT_LE(trial.Unanswered(), 3);
+      EXPECT_EQ(trial.Unanswered(), 0) << fleet << seed;
+      EXPECT_GT(Seconds(trial.Sum(5s, 7s).spend), 2 * 0.95 * 4) << fleet << seed;
       EXPECT_LE(trial.Figure("region_spend_peak"), 1.05);
-      refusing_runs += trial.Unanswered() > 0 ? 1 : 0;
-      idle_runs += Seconds(trial.Sum(5s, 7s).spend) > 2 * 0.95 * 4 ? 0 : 1;
     }
   }
-  EXPECT_LE(refusing_runs, 3);
-  EXPECT_LE(idle_runs, 2);
 }
 
 TEST(Subleases, AShardThatHasItsSecondMatcherToItselfStaysThere) {
@@ -76,37 +63,22 @@ TEST(Subleases, AShardThatHasItsSecondMatcherToItselfStaysThere) {
 
 // They have been driven to their third.
 TEST(Subleases, HostsThatGoBackToTheirMatcherOneByOneWorkAtOnce) {
-  constexpr int kSeeds = 40;
-  int64_t refused_before_the_fault = 0;
-  int idle_runs = 0;
-  double mean_of_least = 0;
-  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
-    SCOPED_TRACE(seed);
-    Trial trial(Seeded(seed, Script(11s, "cell_hosts = 5\n" + std::string(kCapped))));
-    trial.run().RunUntil(3s);
-    const NodeId matcher = BusiestMatcher(trial);
-    trial.engine().Kill(matcher);
-    trial.run().RunUntil(4s);
-    for (const NodeId other : trial.run().fleet().layout().Find(Kind::kMatcher)) {
-      if (other != matcher && trial.Metric(other, "tariff_matcher_attached_hosts") > 0)
-        trial.engine().Kill(other);
-    }
-    trial.run().RunUntil(5s);
-    trial.engine().Start(matcher);
-    trial.Finish();
-    EXPECT_GT(trial.Metric(matcher, "tariff_matcher_answers_total"), 0);
-    EXPECT_EQ(trial.Sum(0s, 11s).late, 0);
-    EXPECT_EQ(trial.Unanswered(2750ms), 0);
-    refused_before_the_fault += trial.Unanswered(0s, 2750ms);
-    Duration least = Duration::max();
-    for (Duration from = 5s; from < 10s; from += 250ms)
-      least = std::min(least, trial.Sum(from, from + 1s).spend);
-    idle_runs += Seconds(least) > 0.85 * 4 ? 0 : 1;
-    mean_of_least += Seconds(least) / kSeeds;
+  Trial trial(Script(11s, "cell_hosts = 5\n" + std::string(kCapped)));
+  trial.run().RunUntil(3s);
+  const NodeId matcher = BusiestMatcher(trial);
+  trial.engine().Kill(matcher);
+  trial.run().RunUntil(4s);
+  for (const NodeId other : trial.run().fleet().layout().Find(Kind::kMatcher)) {
+    if (other != matcher && trial.Metric(other, "tariff_matcher_attached_hosts") > 0)
+      trial.engine().Kill(other);
   }
-  EXPECT_LE(refused_before_the_fault, 3);
-  EXPECT_LE(idle_runs, 15);
-  EXPECT_GT(mean_of_least, 0.85 * 4);
+  trial.run().RunUntil(5s);
+  trial.engine().Start(matcher);
+  trial.Finish();
+  EXPECT_GT(trial.Metric(matcher, "tariff_matcher_answers_total"), 0);
+  EXPECT_EQ(trial.Unanswered(), 0);
+  for (Duration from = 5s; from < 10s; from += 250ms)
+    EXPECT_GT(Seconds(trial.Sum(from, from + 1s).spend), 0.85 * 4) << Seconds(from);
 }
 
 // The planner dies too late for the matchers to know of it.
@@ -121,28 +93,17 @@ TEST(Subleases, HostsThatWereAwayFindTheirFloorAndTheirMatcherWithoutAPlanner) {
 }
 
 TEST(Subleases, HostsDoNotLeaveAMatcherThatFailsJustAfterThePlannerHas) {
-  // Runs of one seed miss together, so each has its own.
-  uint64_t seed = 0;
   for (const bool restarts : {false, true}) {
-    int refusing_runs = 0;
     for (const Duration at : {3200ms, 3600ms, 4000ms}) {
-      for (int repeat = 0; repeat < 12; ++repeat) {
-        SCOPED_TRACE(++seed);
-        Trial trial(Seeded(seed, Script(8s, kCapped, R"({ at_s = 3, do = "kill", role = "control" })")));
-        trial.run().RunUntil(at);
-        const NodeId matcher = BusiestMatcher(trial);
-        restarts ? trial.engine().Kill(matcher) : trial.engine().Pause(matcher);
-        trial.run().RunUntil(at + 400ms);
-        restarts ? trial.engine().Start(matcher) : trial.engine().Resume(matcher);
-        trial.Finish();
-        const Series::Point after = trial.Sum(at + 1500ms, 8s);
-        EXPECT_EQ(after.late, 0);
-        // Hosts that had left for a matcher with no budget would answer nothing.
-        EXPECT_LT(after.refused, after.offered / 2);
-        refusing_runs += after.refused > 0 ? 1 : 0;
-      }
+      Trial trial(Script(8s, kCapped, R"({ at_s = 3, do = "kill", role = "control" })"));
+      trial.run().RunUntil(at);
+      const NodeId matcher = BusiestMatcher(trial);
+      restarts ? trial.engine().Kill(matcher) : trial.engine().Pause(matcher);
+      trial.run().RunUntil(at + 400ms);
+      restarts ? trial.engine().Start(matcher) : trial.engine().Resume(matcher);
+      trial.run().Finish();
+      EXPECT_EQ(trial.Unanswered(at + 1500ms), 0) << restarts << " " << Seconds(at);
     }
-    EXPECT_LE(refusing_runs, restarts ? 15 : 8) << restarts;
   }
 }
 

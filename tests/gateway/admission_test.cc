@@ -15,13 +15,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class UnderDelay : public ::testing::Test {
- protected:
+class GatewayOnAPath {
+ public:
   struct Counts {
     double offered = 0;
     // By the gateway, and not by their caller.
     double refused = 0;
     double answered = 0;
+    // With a sixth of the deadline to spare.
+    double prompt = 0;
     double deep = 0;
     double value = 0;
     float highest_level = 0;
@@ -78,11 +80,13 @@ class UnderDelay : public ::testing::Test {
     counts_.longest = std::max(counts_.longest, delay.whole);
     if (delay.whole >= deadline_) return;
     ++counts_.answered;
+    counts_.prompt += delay.whole < deadline_ * 5 / 6 ? 1 : 0;
     counts_.deep += deep ? 1 : 0;
     counts_.value += value;
   }
 
   float Level() const { return admission_.Level(now_, 0); }
+  float Shed() const { return admission_.Shortage(now_, 0) - Level(); }
   bool RefusesNothing() { return !admission_.Sheds(now_) && Run(100ms, Fixed(2ms)).refused == 0; }
 
   Admission admission_;
@@ -101,6 +105,11 @@ class UnderDelay : public ::testing::Test {
   Counts counts_;
 };
 
+class UnderDelay : public ::testing::Test, public GatewayOnAPath {
+ protected:
+  using GatewayOnAPath::Run;
+};
+
 TEST_F(UnderDelay, StallsCostNothing) {
   for (int stall = 0; stall < 40; ++stall) {
     const Time over = now_ + 65ms;
@@ -108,6 +117,14 @@ TEST_F(UnderDelay, StallsCostNothing) {
       return Admission::Delay{std::max(over, now_) - now_ + 2ms, 2ms};
     });
     EXPECT_EQ(counts.highest_level, 0);
+  }
+}
+
+TEST_F(UnderDelay, StallsCostNothingEvenIfTheyCountAsWaitsForACore) {
+  for (int stall = 0; stall < 40; ++stall) {
+    EXPECT_EQ(Run(195ms, Fixed(2ms)).highest_level, 0);
+    const Time over = now_ + 65ms;
+    EXPECT_EQ(Run(65ms, [&](bool) { return Admission::Delay{over - now_, over - now_}; }).highest_level, 0);
   }
 }
 
@@ -170,6 +187,15 @@ TEST_F(UnderDelay, AfterACollapseALittleDelayTakesAllDepthAndRefusesNothing) {
   EXPECT_EQ(Level(), 0);
 }
 
+// Baselines alone fit, and the delay is a little above the usual.
+TEST_F(UnderDelay, DepthOnlyCreepsBackWhileAShortageLasts) {
+  Run(5s, Fixed(3ms));
+  Run(300ms, Fixed(150ms));
+  Run(2s, Fixed(40ms));
+  Run(500ms, Fixed(10ms));
+  EXPECT_GT(Level(), 0.9);
+}
+
 TEST_F(UnderDelay, DepthReturnsIfACollapseLeavesTheMachinesSlowerForGood) {
   Run(2s, Fixed(2ms));
   Run(300ms, Fixed(150ms));
@@ -206,6 +232,16 @@ TEST(Pressure, GatewaysThatSeeTheSameDelayAgreeWhateverTheySawBefore) {
   EXPECT_NEAR(gateways[0].Level(now, {}), gateways[1].Level(now, {}), 0.02);
 }
 
+TEST(Admission, GatewaysWithTheSameShortageRefuseAsMuchWhateverTheySawBefore) {
+  std::array<GatewayOnAPath, 2> gateways;
+  gateways[0].Run(3s, GatewayOnAPath::Fixed(170ms));
+  gateways[1].Run(2800ms, GatewayOnAPath::Fixed(10ms));
+  gateways[1].Run(200ms, GatewayOnAPath::Fixed(100ms));
+  for (GatewayOnAPath& gateway : gateways) gateway.Run(3s, gateway.Queue(0.4));
+  EXPECT_GT(gateways[0].Shed(), 0.05);
+  EXPECT_NEAR(gateways[0].Shed(), gateways[1].Shed(), 0.02);
+}
+
 TEST_F(UnderDelay, DepthFillsWhatBaselinesLeaveWithoutSawing) {
   for (const double spare : {0.1, 0.5, 0.9}) {
     Run(4s, Queue(10 * (1 + spare)), 10);
@@ -219,7 +255,7 @@ TEST_F(UnderDelay, DepthFillsWhatBaselinesLeaveWithoutSawing) {
 // The fleet has the processor time for two fifths of the requests.
 TEST_F(UnderDelay, AShortageShedsWhatDoesNotFitAndEndsWithinASecond) {
   Run(2s, Queue(0.4));
-  EXPECT_GT(Run(8s, Queue(0.4)).answered / 8000, 0.9 * 0.4);
+  EXPECT_GT(Run(8s, Queue(0.4)).prompt / 8000, 0.9 * 0.4);
   Run(900ms, Fixed(2ms));
   EXPECT_TRUE(RefusesNothing());
 }

@@ -35,12 +35,14 @@ class Shedding : public testing::Test, public Network {
   void Offer(const Source& source) {
     const auto rank = static_cast<float>(ranks_.Next());
     if (rank < Told(source.link, source.surface)) return;
+    Judge(source.link, source.surface, /*refused=*/std::lerp(source.lowest, source.highest, rank) < 0.25);
+  }
+  void Judge(LinkId link, const std::string& surface, bool refused) {
     wire::Message message;
     message.mutable_call()->set_provisional(true);
-    message.mutable_call()->set_surface(source.surface);
-    streams_.OnRequest(now_, source.link, message);
-    const bool refused = std::lerp(source.lowest, source.highest, rank) < 0.25;
-    streams_.OnJudged(now_, source.link, message.call(), {refused ? -1.F : 0.F, 50ms, /*rank=*/0.5});
+    message.mutable_call()->set_surface(surface);
+    streams_.OnRequest(now_, link, message);
+    streams_.OnJudged(now_, link, message.call(), {refused ? -1.F : 0.F, 50ms, /*rank=*/0.5});
   }
   float Told(LinkId link, const std::string& surface = "") {
     for (const v1::ShedShares::Kind& kind : told_[link].shed_shares().kinds()) {
@@ -82,6 +84,17 @@ TEST_F(Shedding, ACallerKeepsBackNoLowValueThatItsSurfaceMakesHigh) {
   EXPECT_NEAR(AfterAPing(LinkId{1}), 0, 1e-4) << "for a caller that knows no kinds";
   EXPECT_EQ(Told(LinkId{1}, "checkout"), 0);
   EXPECT_NEAR(Told(LinkId{1}, "feed"), kHalfLessSurplus, 0.02);
+}
+
+TEST_F(Shedding, ACallerWhoseSurfacesRankAsTheirValuesDoIsToldOneShare) {
+  const LinkId link{1};
+  for (const Time end = now_ + 3s; now_ < end; now_ += 1ms) {
+    for (int request = 0; request < 10; ++request) {
+      const double rank = ranks_.Next();
+      if (rank >= Told(link)) Judge(link, rank < 0.5 ? "feed" : "checkout", /*refused=*/rank < 0.5);
+    }
+  }
+  EXPECT_NEAR(AfterAPing(link), kHalfLessSurplus, 0.02);
 }
 
 TEST(ShedShare, AFloodOfOneKindHasNoOtherKindKeptBack) {

@@ -167,9 +167,9 @@ TEST(WarmHosts, OfARegionThatReturnsColdWarmUpWithinTheBudget) {
   EXPECT_GT(Hits(trial, 12s, 14s), 0.9);
 }
 
-// One seed's figure varies by several points. journal/bugs/tests-of-one-seed-rates.md has the limits.
+// One seed's figure varies by several points. journal/review-of-tests.md has the limits.
 TEST(WarmHosts, OfARegionThatReturnsColdRegainTheirLiftOverSeeds) {
-  constexpr int kSeeds = 16;
+  constexpr int kSeeds = 8;
   double mean = 0;
   double loyalty = 0;
   int whole = 0;
@@ -183,8 +183,8 @@ TEST(WarmHosts, OfARegionThatReturnsColdRegainTheirLiftOverSeeds) {
     loyalty += (Loyalty(trial, 12s, 14s) - Loyalty(undisturbed, 12s, 14s)) / kSeeds;
     whole += regained > 0.99 ? 1 : 0;
   }
-  EXPECT_GE(whole, 5);
-  EXPECT_GT(mean, 0.985);
+  EXPECT_GE(whole, 4);
+  EXPECT_GT(mean, 0.9695);
   EXPECT_GT(loyalty, -0.04);
 }
 

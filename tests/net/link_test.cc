@@ -33,7 +33,7 @@ class LinkTest : public NetTest {
  protected:
   std::string Listen(const char* as, std::vector<Kind> peers, ListenLimits limits = {}) {
     listeners_.push_back(
-        ListenForFrames(server_.board, "127.0.0.1:0", {As(as), std::move(peers)}, limits).value());
+        ListenForFrames(server_.board, "127.0.0.1:0", {As(as), std::move(peers)}, std::move(limits)).value());
     return listeners_.back()->address();
   }
 

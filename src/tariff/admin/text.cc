@@ -70,9 +70,7 @@ std::string Obstacle(const Status& status) {
   if (status.store_behind()) return "; THE STORE HAS LOST VERSIONS, and " + status.store_awaits();
   if (!status.store_write_error().empty())
     return "; THE STORE TAKES NO WRITES (" + status.store_write_error() + ")";
-  return status.hears_too_few()
-             ? "; it HEARS TOO FEW COORDINATORS for any plan or change: " + status.majority_awaits()
-             : "";
+  return status.hears_too_few() ? "; it HEARS TOO FEW COORDINATORS for any plan or change" : "";
 }
 
 std::string DescribeTraffic(const Status& status) {

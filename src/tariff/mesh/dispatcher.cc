@@ -482,7 +482,12 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
   // Hosts whose rankers stall go on speaking, so only the count tells of them.
   const bool from_cell = how == Refused::kStillTrying && request->message.has_work();
   if (from_cell) CountCasualties(*request);
-  const bool stall = reason == v1::Refusal::NO_HOST || request->casualties() + 1 >= kMostCasualties;
+  // Where messages wait, cells are slow to call a host silent. A second cell would take as long as the first
+  // has, and may leave no time for another region.
+  const bool last_chance = from_cell && request->casualties() > 0 && lag() > rhythm_.pulse &&
+                           peer.elsewhere >= LastUseful(*request) - now - (now - attempt->at);
+  const bool stall =
+      reason == v1::Refusal::NO_HOST || request->casualties() + 1 >= kMostCasualties || last_chance;
   MoveOn(now, *request, from_cell && stall ? &peer : nullptr);
 }
 

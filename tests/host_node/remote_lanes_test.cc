@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <atomic>
+#include <memory>
 #include <thread>
 
 #include "host_node/parse.h"
@@ -330,12 +332,13 @@ TEST_F(StreamTest, RequestsShareACallAndFailAlone) {
 }
 
 TEST_F(StreamTest, ResourceExhaustedMeansBusyUnlessAMessageWasTooLarge) {
-  const char* cause = "too much work";
-  Connect([&](GrpcCall& call, std::string_view /*message*/) {
-    call.Finish(absl::ResourceExhaustedError(cause));
+  // The server's thread reads the cause, and outlives this body.
+  const auto cause = std::make_shared<std::atomic<const char*>>("too much work");
+  Connect([cause](GrpcCall& call, std::string_view /*message*/) {
+    call.Finish(absl::ResourceExhaustedError(cause->load()));
   });
   EXPECT_TRUE(std::ranges::all_of(Score({kSound, kSound + 1}), &BatchResult::busy));
-  cause = "Received message larger than max (5000000 vs. 4194304)";
+  *cause = "Received message larger than max (5000000 vs. 4194304)";
   const BatchResult result = Score({kSound})[0];
   EXPECT_TRUE(result.failed);
   EXPECT_FALSE(result.busy);

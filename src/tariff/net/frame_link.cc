@@ -299,7 +299,7 @@ absl::StatusOr<std::unique_ptr<Listener>> ListenForFrames(Switchboard& board, co
     const LinkId id = board.NextId();
     board.Add(id, std::make_shared<FrameLink>(board, id, std::move(stream), tls, false));
   };
-  return Listener::Open(board.loop(), address, std::move(options), accept, limits);
+  return Listener::Open(board.loop(), address, std::move(options), accept, std::move(limits));
 }
 
 }  // namespace tariff

@@ -8,6 +8,7 @@
 
 #include "absl/strings/escaping.h"
 #include "tariff/economy/random.h"
+#include "tariff/frame/kept.h"
 #include "tariff/frame/layout.h"
 
 namespace tariff::frame {
@@ -29,7 +30,7 @@ class Filler {
 
   void Fixed(auto&... values) { ((Draw(values), Cover(values)), ...); }
   template <size_t kMost>
-  void Text(const char* /*name*/, std::string_view& text) {
+  void Text(const char* /*name*/, auto& text) {
     std::string& made = sections_.emplace_back();
     for (size_t count = Count(kMost / 2); count > 0; --count) made += random_.Next() % 2 == 0 ? "a" : "é";
     Cover(text = made);
@@ -43,7 +44,39 @@ class Filler {
   void List(const char* /*name*/, Packed<T>& list) {
     Cover(list = Packed<T>::Over(Noise(Count(kMost) * sizeof(T))));
   }
+  template <size_t kMost>
+  void List(const char* /*name*/, auto& list) {
+    list.resize(Count(kMost));
+    for (float& number : list) Draw(number);
+    Cover(list);
+  }
+  template <class Message>
+  void Tail(const char* /*name*/, Rare<Message>& rare) {
+    if (random_.Next() % 2 == 0) rare.Edit().set_warning(std::string(Count(100), 'w'));
+    Cover(rare);
+  }
+  void Tail(const char* /*name*/, Rare<wire::WorkTail>& rare) {
+    if (random_.Next() % 2 == 0) rare.Edit().mutable_resume()->add_items(random_.Next());
+    Cover(rare);
+  }
+  void Owner(const Bulk& bulk) { Cover(bulk); }
+  template <class T>
+  void Part(std::optional<T>& part) {
+    const size_t before = fields_;
+    if (random_.Next() % 2 == 0) Fields(*(part = T()), *this);
+    fields_ = before + 1;
+  }
 
+  template <class Frame>
+  Frame Make() {
+    Frame frame;
+    Fields(frame, *this);
+    if constexpr (requires { frame.outcome; }) {
+      if (frame.outcome.answer) frame.outcome.refusal.reset();
+      if (frame.outcome.answer || frame.outcome.refusal) frame.outcome.error.reset();
+    }
+    return frame;
+  }
   size_t fields() const { return fields_; }
 
  private:
@@ -81,7 +114,7 @@ class Filler {
 
 template <class Frame>
 class Frames : public testing::Test {};
-using AllFrames = testing::Types<Call, Work, Cancel, Answer, Refusal, Error, Ack, HostLoad>;
+using AllFrames = testing::Types<Call, Response, Work, Reply, Cancel>;
 TYPED_TEST_SUITE(Frames, AllFrames);
 
 TYPED_TEST(Frames, ParseBackToThemselvesAtAnyAlignment) {
@@ -89,8 +122,7 @@ TYPED_TEST(Frames, ParseBackToThemselvesAtAnyAlignment) {
   TypeParam parsed;
   for (uint64_t seed = 1; seed <= 300; ++seed) {
     Filler filler(seed);
-    TypeParam frame;
-    Fields(frame, filler);
+    auto frame = filler.Make<TypeParam>();
     const std::string buffer = std::string(seed % 8, 'x') + Bytes(frame);
     ASSERT_EQ(Parse(std::string_view(buffer).substr(seed % 8), parsed), absl::OkStatus()) << seed;
     ASSERT_TRUE(parsed == frame) << seed;
@@ -100,8 +132,7 @@ TYPED_TEST(Frames, ParseBackToThemselvesAtAnyAlignment) {
 TYPED_TEST(Frames, AreRefusedIfCutShortOrLengthened) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     Filler filler(seed);
-    TypeParam frame;
-    Fields(frame, filler);
+    auto frame = filler.Make<TypeParam>();
     const std::string body = Bytes(frame);
     for (size_t size = 0; size < body.size(); ++size) {
       // A copy, so that a sanitizer sees any read beyond it.
@@ -112,21 +143,30 @@ TYPED_TEST(Frames, AreRefusedIfCutShortOrLengthened) {
   }
 }
 
-TYPED_TEST(Frames, ThatAreKeptOutlastTheirBytesAndAMoveOfTheirStorage) {
-  std::string storage;
+TYPED_TEST(Frames, ThatAreKeptOutlastTheirBytes) {
+  Kept<TypeParam> kept;
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     Filler filler(seed);
-    TypeParam frame;
-    Fields(frame, filler);
+    auto frame = filler.Make<TypeParam>();
     std::string body = Bytes(frame);
-    TypeParam kept;
-    ASSERT_TRUE(Parse(body, kept).ok());
-    Keep(kept, storage);
+    TypeParam parsed;
+    ASSERT_TRUE(Parse(body, parsed).ok());
+    kept.Keep(std::move(parsed));
     std::ranges::fill(body, 0);
-    std::string moved = std::exchange(storage, "overwritten....");
     ASSERT_TRUE(kept == frame) << seed;
-    storage = std::move(moved);
   }
+}
+
+TEST(Kept, SharesWhatItsBulkHolds) {
+  std::string surface = "feed";
+  Request request{.surface = surface, .bulk = MakeBulk(std::string(1000, 'p'))};
+  request.payload = *request.bulk;
+  const Kept<Request> kept(request);
+  EXPECT_EQ(kept.payload.data(), request.payload.data());
+  request = {};
+  surface = "gone";
+  EXPECT_EQ(kept.surface, "feed");
+  EXPECT_EQ(kept.payload, std::string(1000, 'p'));
 }
 
 // Converts to any member, so that the most of them which make a `Part` count its members.
@@ -160,36 +200,36 @@ TEST(Layout, LeavesOutNoMember) {
   ExpectAllMembersTravel<Bid>();
   ExpectAllMembersTravel<Entry>();
   ExpectAllMembersTravel<Terms>();
-  ExpectAllMembersTravel<Reply>();
-  ExpectAllMembersTravel<Ranking>();
-  ExpectAllMembersTravel<Call, Attempt, Request>();
-  ExpectAllMembersTravel<Work, Attempt, Bid, Entry, Terms, Request>();
-  ExpectAllMembersTravel<Cancel>();
-  ExpectAllMembersTravel<Answer, Reply, Ranking>();
-  ExpectAllMembersTravel<Refusal, Reply>();
-  ExpectAllMembersTravel<Error, Reply>();
-  ExpectAllMembersTravel<Ack>();
+  ExpectAllMembersTravel<Handoff>();
+  ExpectAllMembersTravel<Answer>();
+  ExpectAllMembersTravel<Refusal>();
+  ExpectAllMembersTravel<Outcome>();
   ExpectAllMembersTravel<HostLoad>();
+  ExpectAllMembersTravel<Call, Attempt, Request>();
+  ExpectAllMembersTravel<Response, Outcome>();
+  ExpectAllMembersTravel<Work, Attempt, Bid, Entry, Terms, Request>();
+  ExpectAllMembersTravel<Reply, Outcome>();
+  ExpectAllMembersTravel<Cancel>();
 }
 
 TEST(Layout, IsAHeadOfLittleEndianNumbersAndThenTheSections) {
-  const Refusal refusal{
-      .reply = {.id = 0x0102, .sent_at = Time(Duration(3)), .queueing_delay = Duration(-1), .tail = "T"},
-      .reason = v1::Refusal::OVERLOADED,
-      .gateway_cut_off = true,
-      .region = "east"};
-  EXPECT_EQ(absl::BytesToHexString(Bytes(refusal)),
-            "0201000000000000"  // id
-            "0300000000000000"  // sent_at
-            "ffffffff"          // queueing_delay
-            "00000000"          // core_wait
-            "0000000000"        // no lane_time
-            "00"                // provisional
-            "01000000"          // the tail's size
-            "0700"              // reason, casualties
-            "00000100"          // its four flags
-            "0400"              // the region's size
-            "54"
+  const Refusal refusal{.reason = v1::Refusal::OVERLOADED, .gateway_cut_off = true, .region = "east"};
+  const Response response{.tag = 0x0102,
+                          .sent_at = Time(Duration(3)),
+                          .product_deadline = Duration(-1),
+                          .outcome = {.refusal = refusal}};
+  EXPECT_EQ(absl::BytesToHexString(Bytes(response)),
+            "0201000000000000"    // tag
+            "0000000000000000"    // request_id
+            "010300000000000000"  // sent_at
+            "0000000000000000"    // received
+            "ffffffff"            // product_deadline
+            "00"                  // provisional
+            "0001"                // no answer, and a refusal
+            "0000000000"          // no error
+            "0700000000"          // the refusal's reason and casualties
+            "00000100"            // its four flags
+            "0400"                // the region's size
             "65617374");
 }
 
@@ -208,17 +248,22 @@ TEST(Measure, NamesWhatWouldNotParse) {
 }
 
 TEST(Parse, NamesWhatIsWrong) {
-  const std::vector<float> paces(kMaxScorers, 1);
-  std::string body = Bytes(HostLoad{.pace = Packed<float>(paces)});
-  HostLoad load;
-  EXPECT_EQ(Parse(body.substr(0, body.size() - 1), load).message(),
+  std::string body = Bytes(Reply{.load = HostLoad{.pace = ByScorerList(kMaxScorers, 1)}});
+  Reply reply;
+  EXPECT_EQ(Parse(body.substr(0, body.size() - 1), reply).message(),
             "the list of paces passes the frame's end");
   ++body[body.find(static_cast<char>(kMaxScorers))];
-  EXPECT_EQ(Parse(body + "four", load).message(), "the list of paces has 13 entries, and the limit is 12");
-  body = Bytes(Error{.cause = "é"});
+  EXPECT_EQ(Parse(body + "four", reply).message(), "the list of paces has 13 entries, and the limit is 12");
+  body = Bytes(Reply{.outcome = {.error = "é"}});
   body.back() = 'e';
-  Error error;
-  EXPECT_EQ(Parse(body, error).message(), "the cause is not UTF-8");
+  EXPECT_EQ(Parse(body, reply).message(), "the cause is not UTF-8");
+  body = Bytes(Reply{.outcome = {.refusal = Refusal{}, .error = ""}});
+  EXPECT_EQ(Parse(body, reply).message(), "the frame has two outcomes");
+  Reply warned;
+  warned.tail.Edit().set_warning("w");
+  body = Bytes(warned);
+  ++body[body.size() - 2];
+  EXPECT_EQ(Parse(body, reply).message(), "the tail cannot be parsed");
 }
 
 TEST(Write, CutsALongDurationRatherThanWrapIt) {

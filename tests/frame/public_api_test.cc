@@ -40,7 +40,11 @@ void Set(Message& message, const FieldDescriptor& field) {
 template <class Public>
 void ExpectUnchanged(const Public& message, Public& again) {
   std::string scratch = "stale";
-  ASSERT_EQ(Fill(ViewOf(message, scratch), again), absl::OkStatus());
+  if constexpr (std::is_same_v<Public, v1::Answer>) {
+    Fill(ViewOf(message), again);
+  } else {
+    ASSERT_EQ(Fill(ViewOf(message, scratch), again), absl::OkStatus());
+  }
   EXPECT_TRUE(google::protobuf::util::MessageDifferencer::Equals(message, again))
       << message.ShortDebugString() << " became " << again.ShortDebugString();
 }
@@ -79,19 +83,15 @@ TEST(PublicApi, AnEstimateAndCandidatesShareTheScratch) {
   EXPECT_EQ(Fill(Request{.candidates = "\xFF"}, again).message(), "the candidates cannot be parsed");
 }
 
-TEST(PublicApi, ARouterAddsToATailByAppendingButCannotAddItems) {
+TEST(PublicApi, ARouterAddsToATailButCannotAddItems) {
   v1::Answer host;
   host.add_items(4);
   host.mutable_explanation()->set_host_ms(1);
-  v1::Answer gateway;
-  gateway.add_items(5);
-  gateway.mutable_explanation()->set_gateway_ms(2);
-  std::string scratch;
-  Ranking view = ViewOf(host, scratch);
-  const std::string tail = std::string(view.tail) + gateway.SerializeAsString();
-  view.tail = tail;
+  Answer view = ViewOf(host);
+  view.tail.Edit().add_items(5);
+  view.tail.Edit().mutable_explanation()->set_gateway_ms(2);
   v1::Answer answer;
-  ASSERT_TRUE(Fill(view, answer).ok());
+  Fill(view, answer);
   EXPECT_EQ(answer.ShortDebugString(), "items: 4 explanation { gateway_ms: 2 host_ms: 1 }");
 }
 

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "tariff/frame/codec.h"
+#include "tariff/frame/kept.h"
 #include "tariff/frame/public_api.h"
 
 namespace tariff::frame {
@@ -21,16 +22,17 @@ void PassOn(std::string_view body) {
   Frame frame;
   if (!Parse(body, frame).ok()) return;
   const std::string sent = Bytes(frame);
-  std::string storage;
-  Keep(frame, storage);
+  const Kept<Frame> kept(std::move(frame));
   Frame next;
-  if (Bytes(frame) != sent || !Parse(sent, next).ok() || Bytes(next) != sent) std::abort();
+  if (Bytes<Frame>(kept) != sent || !Parse(sent, next).ok() || Bytes(next) != sent) std::abort();
   if constexpr (requires { next.request; }) {
     v1::RankRequest request;
     Fill(next.request, request).IgnoreError();
-  } else if constexpr (requires { next.ranking; }) {
+  } else if constexpr (requires { next.outcome; }) {
+    if (!next.outcome.answer) return;
     v1::Answer answer;
-    if (Fill(next.ranking, answer).ok() && !answer.ParseFromString(answer.SerializeAsString())) std::abort();
+    Fill(*next.outcome.answer, answer);
+    if (!answer.ParseFromString(answer.SerializeAsString())) std::abort();
   }
 }
 
@@ -45,7 +47,6 @@ void PassOnAsEach(std::string_view body) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tariff::frame;
   const google::protobuf::LogSilencer quiet;
-  PassOnAsEach<Call, Work, Cancel, Answer, Refusal, Error, Ack, HostLoad>(
-      {reinterpret_cast<const char*>(data), size});
+  PassOnAsEach<Call, Response, Work, Reply, Cancel>({reinterpret_cast<const char*>(data), size});
   return 0;
 }

@@ -107,7 +107,7 @@ void EventLoop::Read(Input& input) {
     Spend(kRead);
   }
   const auto deliver = [&](Packet& packet) {
-    if (packet.kind == Packet::Kind::kMessage) {
+    if (packet.kind == Packet::Kind::kMessage || packet.kind == Packet::Kind::kFrame) {
       tcp_.turns().CountMessage();
       Spend(kMessage);
     }

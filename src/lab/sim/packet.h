@@ -23,6 +23,7 @@ struct Packet {
     kServerHello,
     kFinished,
     kMessage,
+    kFrame,
     kState,
     kClose,
     // Not on a link: the process runs `task`.
@@ -34,6 +35,8 @@ struct Packet {
   Kind kind = Kind::kTask;
   LinkId link{};  // the receiver's name for it
   wire::Message message;
+  // A frame's type byte, and its body.
+  std::string frame;
   SnapshotPtr state;
   // For ControlMeter: the cells that a hello's sender has, or that a state's takes the receiver to have.
   uint64_t cells = 0;

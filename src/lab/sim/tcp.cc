@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tariff/frame/codec.h"
+#include "tariff/frame/messages.h"
 #include "tariff/net/loss_recovery.h"
 
 namespace tariff::lab::sim {
@@ -51,6 +53,24 @@ void Tcp::Send(LinkId link, wire::Message&& message) {
     packet->cells = meter_->own_tables();
   }
   packet->message = std::move(message);
+  Put(link, found->second, std::move(packet));
+}
+
+void Tcp::SendFrame(LinkId link, frame::AnyConst frame) {
+  const auto found = ends_.find(link);
+  if (found == ends_.end() || !found->second.open) return;
+  PacketPtr packet = MakePacket(Kind::kFrame);
+  const auto write = [&bytes = packet->frame](const auto* one) {
+    const absl::StatusOr<size_t> size = frame::Measure(*one);
+    if (!size.ok()) return false;
+    bytes.resize(1 + *size, static_cast<char>(one->kType));
+    frame::Write(*one, std::span(bytes).subspan(1));
+    return true;
+  };
+  // As the library does with a request that is over a limit.
+  if (!std::visit(write, frame)) return Send(link, frame::ToMessage(frame));
+  turns_.CountSent(frame);
+  if (tap_) tap_(frame::ToMessage(frame));
   Put(link, found->second, std::move(packet));
 }
 
@@ -158,6 +178,13 @@ void Tcp::Deliver(Time now, Packet&& packet, const Credential& peer, Role& role)
       if (packet.message.has_hello()) end.peer_tables = packet.cells;
       if (tap_) tap_(packet.message);
       return role.OnMessage(now, link, std::move(packet.message));
+    case Kind::kFrame:
+      return frame::ParseAny(packet.frame[0], std::string_view(packet.frame).substr(1),
+                             [&](frame::Any frame) {
+                               if (tap_) tap_(frame::ToMessage(frame::AsConst(frame)));
+                               role.OnFrame(now, link, frame);
+                             })
+          .IgnoreError();
     case Kind::kState:
       if (end.metered) meter_->Count(packet.state, packet.cells);
       end.peer_tables = packet.cells;

@@ -60,6 +60,7 @@ class Tcp final : public Network {
 
   LinkId Dial(const std::string& address) override;
   void Send(LinkId link, wire::Message&& message) override;
+  void SendFrame(LinkId link, frame::AnyConst frame) override;
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;
   void Close(LinkId link) override;
   float Loss(LinkId link) const override;
@@ -86,7 +87,7 @@ class Tcp final : public Network {
   // The process died.
   void CloseAll();
 
-  // `tap` sees every message that the process sends or is given.
+  // `tap` sees every message that the process sends or is given, and each frame as one.
   void Tap(std::function<void(const wire::Message&)> tap) { tap_ = std::move(tap); }
 
  private:

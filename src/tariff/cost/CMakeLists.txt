@@ -1,1 +1,1 @@
-tariff_library(tariff_cost tariff_economy)
+tariff_library(tariff_cost tariff_frame)

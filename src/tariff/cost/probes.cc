@@ -16,6 +16,11 @@ constexpr Duration kLongestDebt = std::chrono::minutes(1);
 
 }  // namespace
 
+uint64_t Probes::SourceOf(const frame::Bid& bid, std::string_view surface) {
+  if (bid.study->cost_source() != 0) return bid.study->cost_source();
+  return static_cast<uint32_t>(std::hash<std::string_view>()(surface));
+}
+
 uint64_t Probes::SourceOf(const wire::Work& work) {
   if (work.study().cost_source() != 0) return work.study().cost_source();
   return static_cast<uint32_t>(std::hash<std::string>()(work.request().surface()));

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "tariff/economy/bid.h"
 #include "tariff/economy/units.h"
 #include "tariff/wire/link.pb.h"
 
@@ -31,6 +32,7 @@ class Probes {
   static constexpr double kShare = 0.02;
 
   // Costs that no caller stated go by their surface.
+  static uint64_t SourceOf(const frame::Bid& bid, std::string_view surface);
   static uint64_t SourceOf(const wire::Work& work);
 
   bool MayRun(Time now, Figure figure) const;

@@ -25,15 +25,15 @@ uint32_t Level(float worth_per_cost) {
 
 }  // namespace
 
-uint32_t SegmentOf(const Catalog& catalog, const wire::Work& work, Duration deadline) {
+uint32_t SegmentOf(const Catalog& catalog, const frame::Bid& bid, Duration time_left, Duration deadline) {
   std::array<Compute, kMaxScorers> item_costs;
   std::array<Compute, kMaxDepths> costs;
   for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
-    item_costs[scorer] = {work.item_cost_us(scorer) * 1e-3F};
+    item_costs[scorer] = {bid.item_cost_us[scorer] * 1e-3F};
   }
   catalog.Costs(item_costs, costs);
 
-  const float* gain = work.gain().data();
+  const float* gain = bid.gain.data();
   const int depths = catalog.depth_count();
   float top_gain = 0;
   float top_cost = 1e-6F;
@@ -54,11 +54,10 @@ uint32_t SegmentOf(const Catalog& catalog, const wire::Work& work, Duration dead
   }
   const auto knee = static_cast<uint32_t>(highest % kMaxDepths);
 
-  const float passed =
-      1 - static_cast<float>(work.entry_time_left_us()) / static_cast<float>(deadline.count());
+  const float passed = 1 - static_cast<float>(time_left.count()) / static_cast<float>(deadline.count());
   const auto age =
       static_cast<uint32_t>(std::ranges::count_if(kAges, [&](float at) { return passed >= at; }));
-  return (age << 14) | ((Level(work.value() * chord) & 0xFF) << 6) | knee;
+  return (age << 14) | ((Level(bid.value * chord) & 0xFF) << 6) | knee;
 }
 
 uint32_t Coarsened(const Catalog& catalog, uint32_t segment) {
@@ -116,16 +115,16 @@ std::span<float> DemandCurves::SumsOf(uint32_t key) {
   return std::span(sums_).subspan(place->second, width());
 }
 
-void DemandCurves::Add(DemandKey key, const Catalog& catalog, const wire::Work& work, float weight) {
+void DemandCurves::Add(DemandKey key, const Catalog& catalog, const frame::Bid& bid, Duration time_left,
+                       float weight) {
   const std::span<float> sums = SumsOf(key.bits);
   if (sums.empty()) return;
   sums[0] += weight;
-  // The margin is time that neither a trip nor a lane can use.
-  sums[1] += weight * Millis(Duration(std::max<int64_t>(work.entry_time_left_us() - work.margin_us(), 0)));
-  const float* item_cost_us = work.item_cost_us().data();
-  const float* gain = work.gain().data();
-  const float value = weight * work.value();
-  const bool callers = work.study().cost_source() != 0;
+  sums[1] += weight * Millis(std::max(time_left, Duration::zero()));
+  const float* item_cost_us = bid.item_cost_us.data();
+  const float* gain = bid.gain.data();
+  const float value = weight * bid.value;
+  const bool callers = bid.study->cost_source() != 0;
   for (size_t scorer = 0; scorer < scorers_; ++scorer) {
     const float cost = item_cost_us[scorer];
     sums[2 + scorer] +=

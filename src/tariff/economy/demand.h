@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "tariff/economy/bid.h"
 #include "tariff/economy/catalog.h"
 #include "tariff/wire/demand.pb.h"
 #include "tariff/wire/link.pb.h"
@@ -16,7 +17,8 @@ namespace tariff {
 
 // Names requests so alike that their mean can stand for each, whatever the prices. They share the depth at
 // the knee of their worth against cost, their worth per cost to within half an octave, and about how much
-// of the deadline had passed when they arrived. `work` follows `catalog`'s layout.
+// of the deadline had passed when they arrived. `bid` follows `catalog`'s layout.
+uint32_t SegmentOf(const Catalog& catalog, const frame::Bid& bid, Duration time_left, Duration deadline);
 uint32_t SegmentOf(const Catalog& catalog, const wire::Work& work, Duration deadline);
 
 // The wider segment that holds this one: two octaves of worth per cost, and the knee's last scorer. It is
@@ -89,7 +91,10 @@ class DemandCurves {
   void Follow(const Catalog& catalog);
   // Numbers its keys by these regions from now on, and drops the rows of any other.
   void FollowRegions(const std::vector<std::string>& regions);
-  // `work` follows the layout, which is the catalog's. A `weight` of -1 takes it out again.
+  // `bid` follows the layout, which is the catalog's. `time_left` is what the gateway had, less the margin,
+  // which neither a trip nor a lane can use. A `weight` of -1 takes it out again.
+  void Add(DemandKey key, const Catalog& catalog, const frame::Bid& bid, Duration time_left,
+           float weight = 1);
   void Add(DemandKey key, const Catalog& catalog, const wire::Work& work, float weight = 1);
   // Ignores demand of another layout, and rows that make no sense.
   void Add(const wire::Demand& demand);

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "tariff/economy/bid.h"
+#include "tariff/economy/message_estimate.h"
 #include "tariff/economy/pipeline.h"
-#include "tariff/wire/link.pb.h"
 
 namespace tariff {
 
@@ -14,19 +15,19 @@ inline constexpr float kMaxItemCostUs = 1e8F;
 inline constexpr int kMaxFeatures = 1024;
 inline constexpr size_t kMaxSurfaceBytes = 64;
 
-// Gives `work` the policy's mean gains and costs in place of an estimate.
-void MakeBlind(const Catalog& catalog, wire::Work& work);
+// Gives `bid` the policy's mean gains and costs in place of an estimate.
+void MakeBlind(const Catalog& catalog, frame::Bid& bid);
 
 // Gives each depth that is not `offered` its parent's gain, so that it is never bought or answered at.
-void OfferOnly(const Catalog& catalog, DepthSet offered, wire::Work& work);
-// Under a rollout, offers only the depths of the work's arm. The work follows the pipeline's layout.
-void KeepToArm(const Pipeline& pipeline, wire::Work& work);
+void OfferOnly(const Catalog& catalog, DepthSet offered, frame::Bid& bid);
+// Under a rollout, offers only the depths of the bid's arm. The bid follows the pipeline's layout.
+void KeepToArm(const Pipeline& pipeline, frame::Bid& bid);
 
-// Makes `work` blind unless its estimate is sound and follows this catalog, and brings its costs within
-// bounds.
-void Conform(const Catalog& catalog, wire::Work& work);
+// Makes `bid` blind unless its estimate is sound and follows this catalog, and brings its costs within
+// bounds. A depth that was fixed in another layout no longer is, unless it is the baseline.
+void Conform(const Catalog& catalog, frame::Bid& bid, std::optional<uint32_t>& fixed_depth);
 
 // What an answer at that depth is worth to its caller, whatever an experiment has bid for it.
-float TrueWorth(const wire::Work& work, int depth);
+float TrueWorth(const frame::Bid& bid, int depth);
 
 }  // namespace tariff

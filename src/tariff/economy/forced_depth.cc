@@ -4,13 +4,13 @@
 
 namespace tariff {
 
-std::optional<int> PinnedDepth(const Pipeline& pipeline, const wire::Work& work) {
+std::optional<int> PinnedDepth(const Pipeline& pipeline, const frame::Bid& bid) {
   if (!pipeline.staged() || pipeline.pinned_depth()) return pipeline.pinned_depth();
-  return pipeline.arm(work.study().candidate() && !pipeline.arm(true).on_trial).fixed_depth;
+  return pipeline.arm(bid.study->candidate() && !pipeline.arm(true).on_trial).fixed_depth;
 }
 
-std::optional<int> AssignedDepth(const Pipeline& pipeline, const wire::Work& work) {
-  const wire::Study& study = work.study();
+std::optional<int> AssignedDepth(const Pipeline& pipeline, const frame::Bid& bid) {
+  const wire::Study& study = *bid.study;
   if (study.holdout() && !pipeline.pinned_depth()) {
     const std::optional<int> depth = pipeline.catalog().FindDepth(pipeline.learning().holdout_depth());
     // Nobody can outbid a baseline.

@@ -2,15 +2,16 @@
 
 #include <optional>
 
+#include "tariff/economy/bid.h"
+#include "tariff/economy/message_estimate.h"
 #include "tariff/economy/pipeline.h"
-#include "tariff/wire/link.pb.h"
 
 // The depths that a request is served whatever their price. Budgets, shares and deadlines still bind it.
 namespace tariff {
 
 // The pin of its product, or of its arm. A trial's users have the other arm's, for when they miss the model.
-std::optional<int> PinnedDepth(const Pipeline& pipeline, const wire::Work& work);
+std::optional<int> PinnedDepth(const Pipeline& pipeline, const frame::Bid& bid);
 // That of the trial or holdout that it is in. A trial comes before a pin, if a host can serve it.
-std::optional<int> AssignedDepth(const Pipeline& pipeline, const wire::Work& work);
+std::optional<int> AssignedDepth(const Pipeline& pipeline, const frame::Bid& bid);
 
 }  // namespace tariff

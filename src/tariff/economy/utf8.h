@@ -13,6 +13,9 @@ inline std::string WholeLetters(const std::string& text) {
 }
 
 inline bool IsUtf8(std::string_view text) {
+  unsigned char high = 0;
+  for (const char byte : text) high |= byte;
+  if (high < 0x80) return true;
   namespace utf = boost::locale::utf;
   for (auto next = text.begin(); next != text.end();) {
     const utf::code_point letter = utf::utf_traits<char>::decode(next, text.end());

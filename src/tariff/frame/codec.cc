@@ -50,44 +50,74 @@ struct Rule {
   bool is_text = false;
 };
 
-// Reduces the kinds of field in layout.h to two, which each pass over a frame handles:
+// Reduces the kinds of field in layout.h to four, which each pass over a frame handles:
 //
 //   Number(value)                  in the head, at an offset that is known when compiling
 //   Section<most>(rule, bytes)     a count in the head, and its bytes behind the head
+//   Tail(name, rare)               a section that holds a protocol buffer
+//   Nested(part)                   a head and sections of its own, among the sections
 //
-// A pass that changes the frame gets references that it may assign to.
+// A pass that fills the frame gets references that it assigns to.
 template <class Pass>
 class Walk {
  public:
-  constexpr void Fixed(auto&... values) { (One(values), ...); }
+  void Fixed(auto&... values) { (One(values), ...); }
 
   template <size_t kMost>
-  constexpr void Text(const char* name, auto& text) {
-    pass().template Section<kMost>({.name = name, .is_text = true}, text);
+  void Text(const char* name, auto& text) {
+    Chars<kMost>({.name = name, .is_text = true}, text);
   }
 
-  template <size_t kMost, class View>
-  constexpr void Bytes(const char* name, View& bytes) {
-    const auto section = [&](auto& view) { pass().template Section<kMost>({.name = name}, view); };
-    if constexpr (Is<View, std::string_view>) {
-      section(bytes);
+  template <size_t kMost>
+  void Bytes(const char* name, auto& bytes) {
+    Chars<kMost>({.name = name}, bytes);
+  }
+
+  template <size_t kMost, class Numbers>
+  void List(const char* name, Numbers& list) {
+    const Rule rule{.name = name, .unit = sizeof(list[0])};
+    if constexpr (requires { list.bytes(); }) {
+      std::string_view bytes = list.bytes();
+      pass().template Section<kMost>(rule, bytes);
+      if constexpr (!std::is_const_v<Numbers>) list = Numbers::Over(bytes);
     } else {
-      Optional(bytes, section);
+      std::string_view bytes(reinterpret_cast<const char*>(list.data()), list.size() * rule.unit);
+      pass().template Section<kMost>(rule, bytes);
+      if constexpr (!std::is_const_v<Numbers>) {
+        list.resize(bytes.size() / rule.unit);
+        bytes.copy(reinterpret_cast<char*>(list.data()), bytes.size());
+      }
     }
   }
 
-  template <size_t kMost, class View>
-  constexpr void List(const char* name, View& list) {
-    std::string_view bytes = list.bytes();
-    pass().template Section<kMost>({.name = name, .unit = sizeof(list[0])}, bytes);
-    if constexpr (!std::is_const_v<View>) list = View::Over(bytes);
+  void Owner(const Bulk& /*bulk*/) {}
+  void Owner(Bulk& bulk) { bulk.reset(); }
+
+  template <class T>
+  void Part(T& part) {
+    bool present = part.has_value();
+    pass().Number(present);
+    if constexpr (!std::is_const_v<T>) {
+      if (present != part.has_value()) present ? void(part = typename T::value_type()) : part.reset();
+    }
+    if (part) pass().Nested(*part);
   }
 
  private:
-  constexpr Pass& pass() { return static_cast<Pass&>(*this); }
+  Pass& pass() { return static_cast<Pass&>(*this); }
+
+  template <size_t kMost, class View>
+  void Chars(Rule rule, View& chars) {
+    const auto section = [&](auto& view) { pass().template Section<kMost>(rule, view); };
+    if constexpr (Is<View, std::string_view>) {
+      section(chars);
+    } else {
+      Optional(chars, section);
+    }
+  }
 
   template <class T>
-  constexpr void One(T& value) {
+  void One(T& value) {
     if constexpr (requires { value.has_value(); }) {
       Optional(value, [this](auto& held) { pass().Number(held); });
     } else {
@@ -97,7 +127,7 @@ class Walk {
 
   // An absent value keeps its place, so that offsets stay fixed.
   template <class T>
-  constexpr void Optional(T& optional, auto visit) {
+  void Optional(T& optional, auto visit) {
     bool present = optional.has_value();
     auto value = optional.value_or(typename T::value_type{});
     pass().Number(present);
@@ -108,24 +138,25 @@ class Walk {
 
 struct HeadSize : Walk<HeadSize> {
   template <class T>
-  constexpr void Number(const T& /*value*/) {
+  void Number(const T& /*value*/) {
     bytes += sizeof(typename Wire<T>::Type);
   }
   template <size_t kMost>
-  constexpr void Section(Rule /*rule*/, std::string_view /*view*/) {
+  void Section(Rule /*rule*/, std::string_view /*view*/) {
     bytes += sizeof(Count<kMost>);
   }
+  void Tail(const char* /*name*/, const auto& /*rare*/) { bytes += sizeof(Count<kMaxBytes>); }
+  void Nested(const auto& /*part*/) {}
 
   size_t bytes = 0;
 };
 
-template <class Frame>
-constexpr size_t kHeadBytes = [] {
-  const Frame frame;
+// It depends only on the type, so the compiler makes a constant of it.
+size_t HeadBytes(const auto& part) {
   HeadSize size;
-  Fields(frame, size);
+  Fields(part, size);
   return size.bytes;
-}();
+}
 
 // The first thing that is wrong with a frame. Its text is made only then.
 struct Fault {
@@ -161,14 +192,21 @@ struct Measurer : Walk<Measurer> {
     fault.Check<kMost>(rule, view.size() / rule.unit, view);
     bytes += view.size();
   }
+  void Tail(const char* name, const auto& rare) {
+    const size_t size = rare ? rare->ByteSizeLong() : 0;
+    if (size > kMaxBytes) fault.Note({.rule = {name}, .count = size, .most = kMaxBytes});
+    bytes += size;
+  }
+  void Nested(const auto& part) {
+    bytes += HeadBytes(part);
+    Fields(part, *this);
+  }
 
   size_t bytes = 0;
   Fault fault;
 };
 
 struct Writer : Walk<Writer> {
-  Writer(char* body, size_t head_bytes) : head(body), rest(body + head_bytes) {}
-
   template <class T>
   void Number(const T& value) {
     const auto wire = Wire<T>::From(value);
@@ -180,14 +218,30 @@ struct Writer : Walk<Writer> {
     Number(static_cast<Count<kMost>>(view.size() / rule.unit));
     rest += view.copy(rest, view.size());
   }
+  void Tail(const char* /*name*/, const auto& rare) {
+    const int size = rare ? rare->GetCachedSize() : 0;
+    Number(static_cast<Count<kMaxBytes>>(size));
+    if (size > 0) rare->SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(rest));
+    rest += size;
+  }
+  void Nested(const auto& part) {
+    char* const outer = std::exchange(head, rest);
+    rest += HeadBytes(part);
+    Fields(part, *this);
+    head = outer;
+  }
 
-  char* head;
-  char* rest;
+  char* head = nullptr;
+  char* rest = nullptr;
 };
 
-struct Reader : Walk<Reader> {
-  Reader(std::string_view body, size_t head_bytes) : head(body.data()), rest(body.substr(head_bytes)) {}
+template <class Message>
+[[gnu::noinline]] bool ParseTail(std::string_view bytes, Rare<Message>& rare) {
+  rare.reset();
+  return bytes.empty() || rare.Edit().ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+}
 
+struct Reader : Walk<Reader> {
   template <class T>
   void Number(T& value) {
     typename Wire<T>::Type wire;
@@ -203,34 +257,66 @@ struct Reader : Walk<Reader> {
     if (!fault.Check<kMost>(rule, units, view)) view = {};
     rest.remove_prefix(view.size());
   }
+  void Tail(const char* name, auto& rare) {
+    std::string_view bytes;
+    Section<kMaxBytes>({name}, bytes);
+    if ((rare || !bytes.empty()) && !ParseTail(bytes, rare))
+      fault.Note({.rule = {name}, .what = "cannot be parsed"});
+  }
+  void Nested(auto& part) {
+    const size_t head_bytes = HeadBytes(part);
+    if (rest.size() < head_bytes) return void(fault.Note({.rule = {"frame"}, .what = "is cut short"}));
+    const char* const outer = std::exchange(head, rest.data());
+    rest.remove_prefix(head_bytes);
+    Fields(part, *this);
+    head = outer;
+  }
 
-  const char* head;
+  const char* head = nullptr;
   std::string_view rest;
   Fault fault;
 };
 
-struct SectionSize : Walk<SectionSize> {
-  void Number(const auto& /*value*/) {}
+// Shows `visit` each of a frame's views that its bulk does not hold. It may assign to them.
+template <class Visit>
+struct Views {
+  void Fixed(const auto&... /*values*/) {}
   template <size_t kMost>
-  void Section(Rule /*rule*/, std::string_view view) {
-    bytes += view.size();
+  void Text(const char* name, auto& text) {
+    Bytes<kMost>(name, text);
+  }
+  template <size_t kMost, class View>
+  void Bytes(const char* name, View& bytes) {
+    if constexpr (Is<View, std::string_view>) {
+      if (!bytes.empty() && (bulk == nullptr || !bulk->Holds(bytes))) visit(bytes);
+    } else if (bytes) {
+      Bytes<kMost>(name, *bytes);
+    }
+  }
+  template <size_t kMost, class Numbers>
+  void List(const char* /*name*/, Numbers& list) {
+    if constexpr (requires { list.bytes(); }) {
+      std::string_view bytes = list.bytes();
+      visit(bytes);
+      list = Numbers::Over(bytes);
+    }
+  }
+  void Tail(const char* /*name*/, const auto& /*rare*/) {}
+  void Part(auto& part) {
+    if (part) Fields(*part, *this);
   }
 
-  size_t bytes = 0;
+  void Owner(const Bulk& owner) { bulk = &owner; }
+
+  Visit visit;
+  const Bulk* bulk = nullptr;
 };
 
-struct Keeper : Walk<Keeper> {
-  explicit Keeper(char* storage) : next(storage) {}
-
-  void Number(const auto& /*value*/) {}
-  template <size_t kMost>
-  void Section(Rule /*rule*/, std::string_view& view) {
-    view = {next, view.copy(next, view.size())};
-    next += view.size();
-  }
-
-  char* next;
-};
+template <class Visit>
+void ForEachView(auto& frame, Visit visit) {
+  Views<Visit> views{visit};
+  Fields(frame, views);
+}
 
 }  // namespace
 
@@ -239,50 +325,85 @@ struct Keeper : Walk<Keeper> {
 template <class Frame>
 [[gnu::flatten]] absl::StatusOr<size_t> Measure(const Frame& frame) {
   Measurer measurer;
-  Fields(frame, measurer);
+  measurer.Nested(frame);
   if (measurer.fault.rule.name != nullptr) return measurer.fault.Describe();
-  return kHeadBytes<Frame> + measurer.bytes;
+  return measurer.bytes;
 }
 
 template <class Frame>
 [[gnu::flatten]] void Write(const Frame& frame, std::span<char> body) {
-  Writer writer(body.data(), kHeadBytes<Frame>);
-  Fields(frame, writer);
+  Writer writer;
+  writer.rest = body.data();
+  writer.Nested(frame);
 }
 
 template <class Frame>
 [[gnu::flatten]] absl::Status Parse(std::string_view body, Frame& frame) {
-  if (body.size() < kHeadBytes<Frame>) return Fault{.rule = {"frame"}, .what = "is cut short"}.Describe();
-  Reader reader(body, kHeadBytes<Frame>);
-  Fields(frame, reader);
+  Reader reader;
+  reader.rest = body;
+  reader.Nested(frame);
   if (!reader.rest.empty()) reader.fault.Note({.rule = {"frame"}, .what = "has bytes after its last field"});
+  if constexpr (requires { frame.outcome; }) {
+    const Outcome& outcome = frame.outcome;
+    if (outcome.answer.has_value() + outcome.refusal.has_value() + outcome.error.has_value() > 1)
+      reader.fault.Note({.rule = {"frame"}, .what = "has two outcomes"});
+  }
   return reader.fault.rule.name == nullptr ? absl::OkStatus() : reader.fault.Describe();
 }
 
-template <class Frame>
-[[gnu::flatten]] void Keep(Frame& frame, std::string& storage) {
-  SectionSize size;
-  Fields(std::as_const(frame), size);
-  // A small string lies within its object, and would leave the views behind when that is moved.
-  if (storage.size() < size.bytes) storage.resize(std::max(size.bytes, sizeof(std::string)));
-  Keeper keeper(storage.data());
-  Fields(frame, keeper);
+template <class Part>
+[[gnu::flatten]] size_t ViewedBytes(Part& part) {
+  size_t bytes = 0;
+  ForEachView(part, [&](std::string_view view) { bytes += view.size(); });
+  return bytes;
+}
+
+template <class Part>
+[[gnu::flatten]] void CopyViews(Part& part, char* into) {
+  ForEachView(part, [&](std::string_view& view) {
+    view = {into, view.copy(into, view.size())};
+    into += view.size();
+  });
 }
 
 // NOLINTBEGIN(bugprone-macro-parentheses): the argument is a type.
+#define TARIFF_PART(Part)             \
+  template size_t ViewedBytes(Part&); \
+  template void CopyViews(Part&, char*)
 #define TARIFF_FRAME(Frame)                              \
   template absl::StatusOr<size_t> Measure(const Frame&); \
   template void Write(const Frame&, std::span<char>);    \
   template absl::Status Parse(std::string_view, Frame&); \
-  template void Keep(Frame&, std::string&)
+  TARIFF_PART(Frame)
 // NOLINTEND(bugprone-macro-parentheses)
 TARIFF_FRAME(Call);
+TARIFF_FRAME(Response);
 TARIFF_FRAME(Work);
+TARIFF_FRAME(Reply);
 TARIFF_FRAME(Cancel);
-TARIFF_FRAME(Answer);
-TARIFF_FRAME(Refusal);
-TARIFF_FRAME(Error);
-TARIFF_FRAME(Ack);
-TARIFF_FRAME(HostLoad);
+TARIFF_PART(Request);
+TARIFF_PART(Answer);
+
+absl::Status ParseAny(uint8_t type, std::string_view body, absl::FunctionRef<void(Any)> use) {
+  const auto parse = [&]<class Frame>(std::type_identity<Frame> /*type*/) {
+    Frame frame;
+    absl::Status parsed = Parse(body, frame);
+    if (parsed.ok()) use(&frame);
+    return parsed;
+  };
+  switch (static_cast<Type>(type)) {
+    case Type::kCall:
+      return parse(std::type_identity<Call>());
+    case Type::kResponse:
+      return parse(std::type_identity<Response>());
+    case Type::kWork:
+      return parse(std::type_identity<Work>());
+    case Type::kReply:
+      return parse(std::type_identity<Reply>());
+    case Type::kCancel:
+      return parse(std::type_identity<Cancel>());
+  }
+  return absl::UnimplementedError(absl::StrCat("unknown frame type ", int{type}));
+}
 
 }  // namespace tariff::frame

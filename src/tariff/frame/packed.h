@@ -20,6 +20,10 @@ class Packed {
   constexpr Packed() = default;
   explicit Packed(std::span<const T> numbers)
       : bytes_(reinterpret_cast<const char*>(numbers.data()), numbers.size_bytes()) {}
+  template <class List>
+  static Packed Of(const List& numbers) {
+    return Packed(std::span<const T>(numbers.data(), numbers.size()));
+  }
   // The size of `bytes` is a multiple of a number's.
   static constexpr Packed Over(std::string_view bytes) {
     Packed packed;

@@ -9,12 +9,19 @@
 // its message and `scratch` are unchanged. `scratch` takes the parts that travel serialized.
 namespace tariff::frame {
 
-// Leaves out the fields that concern the stream or one attempt.
+// Leaves out the fields that concern the stream or one attempt. The candidates may be unparsed, as
+// ParseAroundCandidates leaves them.
 Request ViewOf(const v1::RankRequest& request, std::string& scratch);
-Ranking ViewOf(const v1::Answer& answer, std::string& scratch);
+Answer ViewOf(const v1::Answer& answer);
+// Of a request that is neither a ping nor a report, and of a response to one.
+Call CallOf(const v1::RankRequest& request, std::string& scratch);
+Response ResponseOf(const v1::RankResponse& response);
 
-// These reuse the message's memory, and clear all that it held. They fail if a serialized part is damaged.
+// These reuse the message's memory, and clear all that it held. The first fails if a serialized part is
+// damaged.
 absl::Status Fill(const Request& view, v1::RankRequest& request);
-absl::Status Fill(const Ranking& view, v1::Answer& answer);
+void Fill(const Answer& view, v1::Answer& answer);
+void Fill(const Refusal& view, v1::Refusal& refusal);
+void Fill(const Response& view, v1::RankResponse& response);
 
 }  // namespace tariff::frame

@@ -1,19 +1,37 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
+#include <variant>
+#include <vector>
 
+#include "tariff/economy/bid.h"
 #include "tariff/economy/units.h"
 #include "tariff/frame/packed.h"
 #include "tariff/v1/ranking.pb.h"
 
-// The messages that each request causes, as plain structs. A frame owns no memory: its lists and texts are
-// views, and one that was parsed is valid only as long as its bytes. README.md has the rules.
+// The messages that each request causes, as plain structs. Their texts and `Packed` lists are views, so
+// one that was received is valid only during the call that delivers it. kept.h keeps one for longer.
 namespace tariff::frame {
 
 // The first byte of a frame on a link.
-enum class Type : uint8_t { kCall = 0x20, kWork, kCancel, kAnswer, kRefusal, kError, kAck, kHostLoad };
+enum class Type : uint8_t { kCall = 0x20, kResponse, kWork, kReply, kCancel };
+
+// The owner of a large payload's bytes, if they have one. Keeping the frame then shares them, and copies
+// nothing. It does not travel.
+struct Bulk : std::shared_ptr<const std::string> {
+  bool operator==(const Bulk& /*other*/) const { return true; }
+  bool Holds(std::string_view view) const {
+    return get() != nullptr && std::less_equal()(get()->data(), view.data()) &&
+           std::less_equal()(view.data() + view.size(), get()->data() + get()->size());
+  }
+};
+
+inline Bulk MakeBulk(std::string&& bytes) { return {std::make_shared<const std::string>(std::move(bytes))}; }
 
 // What the caller asked, as in `v1::RankRequest`. No hop changes it.
 struct Request {
@@ -33,6 +51,7 @@ struct Request {
   std::optional<std::string_view> estimate;
   std::optional<std::string_view> candidates;
   std::string_view payload;
+  Bulk bulk;
 
   bool operator==(const Request&) const = default;
 };
@@ -52,7 +71,7 @@ struct Attempt {
   // How long after `time_left` a first answer is still of use.
   Duration grace{};
   // How many hosts the request's other copies may have crashed or hung.
-  uint8_t casualties = 0;
+  uint32_t casualties = 0;
   // An earlier attempt has been counted as demand.
   bool retry = false;
   // The sender knows of room elsewhere, so a full receiver should refuse rather than queue.
@@ -61,38 +80,31 @@ struct Attempt {
   bool operator==(const Attempt&) const = default;
 };
 
-// From the client library to a gateway.
+// From a caller to a gateway. The attempt's id is the caller's tag, and its key is 0 if the caller has none.
 struct Call {
   static constexpr Type kType = Type::kCall;
 
   Attempt attempt;
   // A gateway has already refused the request, so another refusal is not counted.
   bool refused_before = false;
+  // The caller wants the baseline as soon as it exists, and keepalives until then.
+  bool provisional = false;
+  // Whether the attempt's `sent_at` and `time_left` are stated. A plain caller may leave out either.
+  bool stamped = false;
+  bool timed = false;
+  // Set by the gateway's transport: the longest that the call can have waited to be read, and how much of its
+  // way it can have spent in the gateway's own socket. Without the second, all counts.
+  Duration waited{};
+  std::optional<Duration> unread;
   Request request;
 
   bool operator==(const Call&) const = default;
 };
 
-// The gateway's estimate of a request, made once.
-struct Bid {
-  // The `Catalog::layout()` that lists by depth or by scorer follow, here and in `Terms`.
-  uint64_t layout = 0;
-  // The worth of a unit of quality, with the surface's weight.
-  float value = 0;
-  // The estimate is the fallback that ignores the request.
-  bool blind = false;
-  // By depth: quality over the baseline's.
-  Packed<float> gain;
-  // By scorer: microseconds an item at speed 1.
-  Packed<float> item_cost_us;
-
-  bool operator==(const Bid&) const = default;
-};
-
 // How a request entered the fleet, as its gateway tells the matcher.
 struct Entry {
-  uint16_t region = 0;
-  uint16_t segment = 0;
+  uint32_t region = 0;
+  uint32_t segment = 0;
   // The time that the gateway had.
   Duration time_left{};
   // The caller's whole timeout, if that is clearly shorter than the policy's deadline.
@@ -103,10 +115,22 @@ struct Entry {
   bool baseline_only = false;
   // For a product that saves on warm hosts: the hash by which the gateway picked the region and the matcher.
   uint64_t affinity = 0;
-  // The key in the policy's `shares` that the request counts against, if any.
+  // The key in the policy's `shares` that the request counts against, if any. Where there are shares, a
+  // matcher gives other work "-".
   std::string_view tenant;
 
   bool operator==(const Entry&) const = default;
+};
+
+// The terms on which a request's first host may leave its later stages to another.
+struct Handoff {
+  // The part of the time left that is the second host's.
+  Duration reserved{};
+  // By head, as economy/splits.h numbers them: the best depth's worth less the second host's charge. 0 where
+  // no second host would go on.
+  std::vector<float> worth;
+
+  bool operator==(const Handoff&) const = default;
 };
 
 // What a matcher has decided for one host.
@@ -116,20 +140,16 @@ struct Terms {
   // The time, as a multiple of the deadline, against which backlogs are measured.
   float horizon = 0;
   // The host is to serve this depth whatever the price.
-  std::optional<uint8_t> fixed_depth;
+  std::optional<uint32_t> fixed_depth;
   // A final answer that took the host this long may wait for the host's next write.
   std::optional<Duration> hold_after;
   // The baseline is forecast to take too long. The host is to begin it anyway, and judge by its first items.
   bool trial = false;
-  // By head, as economy/splits.h numbers them: the worth of stopping there. Empty if no second host would go
-  // on.
-  Packed<float> handoff_worth;
-  // The part of the time left that is the second host's.
-  Duration handoff_time{};
+  std::optional<Handoff> handoff;
   // By scorer: the chance that the request's key is warm on this host. Empty if there is none.
-  Packed<float> warm_chance;
+  std::vector<float> warm_chance;
   // By depth: what the key's later requests gain by the scorers that this one leaves warm. It may be empty.
-  Packed<float> later_worth;
+  std::vector<float> later_worth;
 
   bool operator==(const Terms&) const = default;
 };
@@ -142,14 +162,15 @@ struct Work {
   Bid bid;
   Entry entry;
   Terms terms;
-  // A serialized `wire::Work` with only the fields that have no place above, such as `study` and `resume`.
-  std::string_view tail;
+  Rare<wire::WorkTail> tail;
+  // Links set this while the payload and candidates are encrypted, which a matcher's may be.
+  std::string_view payload_key;
   Request request;
 
   bool operator==(const Work&) const = default;
 };
 
-// The attempt with this id and key needs no more replies.
+// The work with this id and key needs no more replies.
 struct Cancel {
   static constexpr Type kType = Type::kCancel;
 
@@ -159,28 +180,8 @@ struct Cancel {
   bool operator==(const Cancel&) const = default;
 };
 
-// What an answer, a refusal and an error all state. Each hop writes its own.
-struct Reply {
-  // The attempt's.
-  uint64_t id = 0;
-  // By the sender's clock.
-  Time sent_at;
-  // Of a first reply: how long it and the work lay unread, at the sender and below it.
-  Duration queueing_delay{};
-  // The part of that in which their readers were running or waiting for a core.
-  Duration core_wait{};
-  // Of a final reply, if the ranker ran: the lane time that the work took.
-  std::optional<Duration> lane_time;
-  // A final reply follows. With a refusal: try elsewhere too, though a host may yet answer.
-  bool provisional = false;
-  // A serialized `wire::Reply` with only the fields that have no place in the frame, such as `resume`.
-  std::string_view tail;
-
-  bool operator==(const Reply&) const = default;
-};
-
 // What the caller gets, as in `v1::Answer`. Routers copy its lists without reading them.
-struct Ranking {
+struct Answer {
   Version version{};
   Price price;
   std::optional<float> quality;
@@ -188,36 +189,22 @@ struct Ranking {
   std::string_view host;
   Packed<uint64_t> items;
   Packed<float> scores;
-  // A serialized `v1::Answer` with only the other fields. A router can add to it by appending another.
-  std::string_view tail;
+  // Only the fields that have no place here, such as the explanation.
+  Rare<v1::Answer> tail;
   std::string_view payload;
-
-  bool operator==(const Ranking&) const = default;
-};
-
-struct Answer {
-  static constexpr Type kType = Type::kAnswer;
-
-  Reply reply;
-  // In the work's layout.
-  uint8_t depth = 0;
-  // By scorer: what a warm item costs on the host, as a share of a cold one. Empty if none ran warm.
-  Packed<float> warm_cost;
-  Ranking ranking;
+  Bulk bulk;
 
   bool operator==(const Answer&) const = default;
 };
 
 struct Refusal {
-  static constexpr Type kType = Type::kRefusal;
-
-  Reply reply;
   // A later release may send one that this one does not know.
   v1::Refusal::Reason reason = v1::Refusal::REASON_UNSPECIFIED;
-  // How many hosts this copy may have crashed or hung so far.
-  uint8_t casualties = 0;
-  // From a matcher, as in `wire::Reply`.
+  // How many hosts this copy may have crashed or hung so far. From a host, that is 1 or 0.
+  uint32_t casualties = 0;
+  // From a matcher: most of its hosts say so in their load.
   bool short_of_cores = false;
+  // With a matcher's OVER_HARD_LIMIT: baselines take well below its hosts' allowances.
   bool under_limit = false;
   // From a gateway, as in `v1::Refusal`.
   bool gateway_cut_off = false;
@@ -227,49 +214,95 @@ struct Refusal {
   bool operator==(const Refusal&) const = default;
 };
 
-// The request is malformed.
-struct Error {
-  static constexpr Type kType = Type::kError;
+// A reply or a response has at most one of these.
+struct Outcome {
+  std::optional<Answer> answer;
+  std::optional<Refusal> refusal;
+  // Why the request is malformed.
+  std::optional<std::string_view> error;
 
-  Reply reply;
-  std::string_view cause;
-
-  bool operator==(const Error&) const = default;
+  bool operator==(const Outcome&) const = default;
 };
 
-// Goes once with each write of replies. Alone, it is the keepalive of a node that owes an answer.
-struct Ack {
-  static constexpr Type kType = Type::kAck;
-
-  // By the sender's clock.
-  Time sent_at;
-  // How many calls or works the sender has read from this link.
-  uint64_t received = 0;
-
-  bool operator==(const Ack&) const = default;
-};
-
-// Follows a host's `Ack`, once for each product that the write answers. It counts all the work that was
-// acknowledged. `wire::HostLoad` describes the fields.
+// Counts all the work that its reply has `received`. `wire::HostLoad`, which heartbeats carry, describes the
+// fields.
 struct HostLoad {
-  static constexpr Type kType = Type::kHostLoad;
-
   Compute backlog;
   Compute baseline_backlog;
   Price price;
   Price matcher_price;
   uint64_t spent_us = 0;
+  float baseline_call_ms = 0;
   float blocked_ms = 0;
   float tight_ms = 0;
   float overdrawn = 0;
+  bool short_of_cores = false;
   uint64_t layout = 0;
   uint64_t failing_depths = 0;
-  Packed<float> pace;
-  Packed<float> call_ms;
-  // A serialized `wire::HostLoad` with only the other fields.
-  std::string_view tail;
+  ByScorerList pace;
+  ByScorerList call_ms;
 
   bool operator==(const HostLoad&) const = default;
 };
+
+// From a host to a matcher, and from a matcher to a gateway. One with id 0 answers no work, and only carries
+// its other fields.
+struct Reply {
+  static constexpr Type kType = Type::kReply;
+
+  // The attempt's.
+  uint64_t id = 0;
+  // By the sender's clock.
+  Time sent_at;
+  // How many works the sender has read from this link.
+  uint64_t received = 0;
+  // Of a first reply: how long it and the work lay unread, at the sender and below it.
+  Duration queueing_delay{};
+  // The part of that in which their readers were running or waiting for a core.
+  Duration core_wait{};
+  // Of a final reply, if the ranker ran: the lane time that the work took.
+  std::optional<Duration> lane_time;
+  // A final reply follows. With a refusal: try elsewhere too, though a host may yet answer.
+  bool provisional = false;
+  // From a host: the answer has no items, payload or quality.
+  bool empty = false;
+  // The answer's, in the work's layout.
+  uint32_t depth = 0;
+  // Of a host's final answer, by scorer: what a warm item costs there, as a share of a cold one. It is 0 for
+  // a scorer that did not run warm, and the list is empty if none did.
+  std::vector<float> warm_cost;
+  Rare<wire::ReplyTail> tail;
+  // From a host. Without it, the last one stands.
+  std::optional<HostLoad> load;
+  Outcome outcome;
+
+  bool operator==(const Reply&) const = default;
+};
+
+// From a gateway to a caller, as in `v1::RankResponse`.
+struct Response {
+  static constexpr Type kType = Type::kResponse;
+
+  uint64_t tag = 0;
+  uint64_t request_id = 0;
+  // By the gateway's clock, for a call that was `provisional`.
+  std::optional<Time> sent_at;
+  // How many calls the gateway has read from this link.
+  uint64_t received = 0;
+  Duration product_deadline{};
+  // A final response follows.
+  bool provisional = false;
+  Outcome outcome;
+
+  bool operator==(const Response&) const = default;
+};
+
+// A frame of any type, which is never null. Whoever is given the first kind may change it, or move from it.
+using Any = std::variant<Call*, Response*, Work*, Reply*, Cancel*>;
+using AnyConst = std::variant<const Call*, const Response*, const Work*, const Reply*, const Cancel*>;
+
+inline AnyConst AsConst(Any frame) {
+  return std::visit([](const auto* one) { return AnyConst(one); }, frame);
+}
 
 }  // namespace tariff::frame

@@ -111,6 +111,7 @@ class Calls final : private Dispatcher::Hop {
   void Warn(Time now, OpenRequest& request) override;
   void OnLastTry(Time now, OpenRequest& request) override;
   void Finish(Time now, OpenRequest& request) override;
+  bool sends_to_matchers() const override { return true; }
   bool crowded() const override { return parts_.cells.Strained(opened_at_); }
 
   // What its caller keeps back follows the most `room` that any region had for it.

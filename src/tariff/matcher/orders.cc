@@ -106,6 +106,7 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
     message.mutable_work()->mutable_request()->clear_time_left_us();
   }
   order.may_bounce = work.may_bounce();
+  order.retry = work.retry();
   order.earlier_casualties = StatedCasualties(work.casualties());
   if (work.retry() && order.earlier_casualties == 0)
     order.earlier_casualties = order.twins_casualties = CasualtiesOfTwin(work.key());

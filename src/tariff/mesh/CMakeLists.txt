@@ -1,1 +1,1 @@
-tariff_library(tariff_mesh tariff_membership absl::flat_hash_set)
+tariff_library(tariff_mesh tariff_membership tariff_frame absl::flat_hash_set)

@@ -156,11 +156,15 @@ absl::Status UnpackCandidates(wire::Work& work) {
   v1::Candidates& candidates = *work.mutable_request()->mutable_candidates();
   const size_t size = work.candidates_bytes();
   work.clear_candidates_bytes();
-  if (size > payload.size() ||
-      !candidates.ParseFromArray(payload.data() + payload.size() - size, static_cast<int>(size))) {
+  const size_t begin = payload.size() - std::min(size, payload.size());
+  absl::Status parsed = ParseCandidates(std::string_view(payload).substr(begin), candidates);
+  payload.resize(begin);
+  return parsed;
+}
+
+absl::Status ParseCandidates(std::string_view bytes, v1::Candidates& candidates) {
+  if (!candidates.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
     return Malformed("`candidates` is not a Candidates message, or its text is not UTF-8");
-  }
-  payload.resize(payload.size() - size);
   if (absl::Status checked = Check(candidates); !checked.ok()) return checked;
   DropRepeats(candidates);
   return absl::OkStatus();

@@ -25,6 +25,9 @@ void PackCandidates(wire::Work& work);
 // feature has the same number of values for every id. An error is the caller's.
 absl::Status UnpackCandidates(wire::Work& work);
 
+// At the host: parses a request's candidates, and leaves them sound in that way.
+absl::Status ParseCandidates(std::string_view bytes, v1::Candidates& candidates);
+
 // How many values there are, in whichever list.
 int CountOf(const v1::Values& values);
 

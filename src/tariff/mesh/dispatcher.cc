@@ -31,9 +31,7 @@ bool IsDown(Time now, const Upstream& peer, const Rhythm& rhythm) {
           now > std::max(peer.silent_since, peer.heard_at + rhythm.patience) + rhythm.patience);
 }
 
-bool IsCopy(const OpenRequest& request) {
-  return !request.attempts.empty() || request.message.work().retry();
-}
+bool IsCopy(const OpenRequest& request) { return !request.attempts.empty() || request.retry; }
 
 }  // namespace
 
@@ -338,7 +336,7 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
   const auto affords = [&] {
     // A machine that keeps stalling uses up the rest of a gateway's budget. Where cells have room, a copy
     // feeds no queue, and may be a last chance as a hedge is.
-    if (kind_ == Peers::kRouters && request.message.has_work() && !down &&
+    if (hop_.sends_to_matchers() && !down &&
         now >= LastUseful(request) - RhythmOf(request).patience * 3 / 2 && !hop_.crowded())
       return BudgetOf(request).Affords(Need::kLastChance);
     // So may a copy whose cell's hosts have stopped, unless messages wait. One gateway may be carrying a
@@ -480,7 +478,7 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
       std::ranges::none_of(request->attempts, &Attempt::open))
     request->held_until = now + (request->due - now) * std::min<int>(std::ssize(request->attempts), 3) / 5;
   // Hosts whose rankers stall go on speaking, so only the count tells of them.
-  const bool from_cell = how == Refused::kStillTrying && request->message.has_work();
+  const bool from_cell = how == Refused::kStillTrying && hop_.sends_to_matchers();
   if (from_cell) CountCasualties(*request);
   // Where messages wait, cells are slow to call a host silent. A second cell would take as long as the first
   // has, and may leave no time for another region.

@@ -58,6 +58,7 @@ class Dispatcher {
     virtual void Finish(Time now, OpenRequest& request) = 0;
     // Whether all the peers that are in use have long queues.
     virtual bool crowded() const { return false; }
+    virtual bool sends_to_matchers() const { return false; }
   };
   enum class Refused { kFinally, kBounced, kStillTrying };
 

@@ -4,7 +4,9 @@
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
+#include "absl/types/span.h"
 #include "tariff/economy/estimate.h"
+#include "tariff/frame/messages.h"
 
 namespace tariff {
 namespace {
@@ -15,7 +17,7 @@ using Figures = google::protobuf::RepeatedField<float>;
 constexpr ptrdiff_t kRemembered = 16;
 constexpr size_t kQuotedBytes = 64;
 
-Figures Gains(const Catalog& from, const Catalog& to, const Figures& gains) {
+Figures Gains(const Catalog& from, const Catalog& to, absl::Span<const float> gains) {
   Figures carried;
   carried.Resize(to.depth_count(), 0);
   const float baseline = gains[from.FindDepth(to.depths()[kBaseline].name).value_or(kBaseline)];
@@ -28,7 +30,7 @@ Figures Gains(const Catalog& from, const Catalog& to, const Figures& gains) {
   return carried;
 }
 
-Figures Costs(const Catalog& from, const Catalog& to, const Figures& costs) {
+Figures Costs(const Catalog& from, const Catalog& to, absl::Span<const float> costs) {
   Figures carried;
   for (const Scorer& scorer : to.scorers()) {
     const std::optional<int> was = from.FindScorer(scorer.name);
@@ -37,8 +39,8 @@ Figures Costs(const Catalog& from, const Catalog& to, const Figures& costs) {
   return carried;
 }
 
-bool Fit(const Catalog& catalog, const Figures& gains, const Figures& costs) {
-  return gains.size() == catalog.depth_count() && costs.size() == catalog.scorer_count();
+bool Fit(const Catalog& catalog, absl::Span<const float> gains, absl::Span<const float> costs) {
+  return std::ssize(gains) == catalog.depth_count() && std::ssize(costs) == catalog.scorer_count();
 }
 
 // What a host measures could not be matched with what the gateway predicted.
@@ -90,32 +92,47 @@ const Catalog* Layouts::Find(uint64_t layout) const {
   return found == former_.end() ? nullptr : &(*found)->catalog();
 }
 
+const PipelinePtr& Layouts::PipelineFor(const Pipelines& current, frame::Work& work) const {
+  const PipelinePtr& found = current.Named(work.request.product);
+  if (found && found->id() != work.bid.layout) CarryOver(*found, work);
+  // Its gateway may not yet have known of the rollout.
+  if (found) KeepToArm(*found, work.bid);
+  return found;
+}
+
 const PipelinePtr& Layouts::PipelineFor(const Pipelines& current, wire::Work& work) const {
   const PipelinePtr& found = current.Named(work.request().product());
-  if (found && found->id() != work.layout()) CarryOver(*found, work);
-  // Its gateway may not yet have known of the rollout.
+  if (found && found->id() != work.layout()) {
+    std::string scratch;
+    frame::Work view = frame::WorkOf(work, scratch);
+    CarryOver(*found, view);
+    work = frame::ToMessage(&view).work();
+  }
   if (found) KeepToArm(*found, work);
   return found;
 }
 
-void Layouts::CarryOver(const Pipeline& pipeline, wire::Work& work) const {
+void Layouts::CarryOver(const Pipeline& pipeline, frame::Work& work) const {
   const Catalog& to = pipeline.catalog();
-  const Catalog* from = Find(work.layout());
-  if (from != nullptr && !Fit(*from, work.gain(), work.item_cost_us())) from = nullptr;
-  if (work.has_fixed_depth()) work.set_fixed_depth(FixedDepth(from, pipeline, work.fixed_depth()));
-  work.clear_warm_chance();
-  work.clear_later_worth();
-  if (work.has_study()) CarryStudy(from, to, *work.mutable_study());
+  frame::Bid& bid = work.bid;
+  const Catalog* from = Find(bid.layout);
+  if (from != nullptr && !Fit(*from, bid.gain, bid.item_cost_us)) from = nullptr;
+  if (std::optional<uint32_t>& fixed = work.terms.fixed_depth) fixed = FixedDepth(from, pipeline, *fixed);
+  work.terms.warm_chance.clear();
+  work.terms.later_worth.clear();
+  if (bid.study) CarryStudy(from, to, bid.study.Edit());
   if (from != nullptr) {
-    work.set_layout(to.layout());
-    *work.mutable_gain() = Gains(*from, to, work.gain());
-    *work.mutable_item_cost_us() = Costs(*from, to, work.item_cost_us());
+    bid.layout = to.layout();
+    const Figures gains = Gains(*from, to, bid.gain);
+    const Figures costs = Costs(*from, to, bid.item_cost_us);
+    bid.gain.assign(gains.begin(), gains.end());
+    bid.item_cost_us.assign(costs.begin(), costs.end());
     return;
   }
-  const bool blind = work.blind();
-  MakeBlind(to, work);
-  work.set_blind(blind);
-  if (!blind) std::ranges::fill(*work.mutable_gain(), 0);
+  const bool blind = bid.blind;
+  MakeBlind(to, bid);
+  bid.blind = blind;
+  if (!blind) std::ranges::fill(bid.gain, 0);
 }
 
 }  // namespace tariff

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "tariff/economy/pipelines.h"
-#include "tariff/wire/link.pb.h"
+#include "tariff/frame/types.h"
 
 namespace tariff {
 
@@ -22,11 +22,12 @@ class Layouts {
   // The pipeline of the work's product, or null if that has gone. Work of another layout is made to follow
   // it: it keeps its fixed depth, gains and costs, and gains nothing from a depth that it did not know or
   // left out. If its catalog is unknown, its estimate buys no depth at all.
+  const PipelinePtr& PipelineFor(const Pipelines& current, frame::Work& work) const;
   const PipelinePtr& PipelineFor(const Pipelines& current, wire::Work& work) const;
 
  private:
   const Catalog* Find(uint64_t layout) const;
-  void CarryOver(const Pipeline& pipeline, wire::Work& work) const;
+  void CarryOver(const Pipeline& pipeline, frame::Work& work) const;
 
   // The latest last.
   std::vector<PipelinePtr> former_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/frame/messages.h"
 #include "tariff/mesh/earlier_release.h"
 #include "tariff/mesh/host_credential.h"
 #include "tariff/policy/digest.h"
@@ -132,7 +133,55 @@ void MeshRole::Forget(Time now, LinkId link) {
   OnPeerDown(now, node.mapped()->peer);
 }
 
+void MeshRole::OnFrame(Time now, LinkId link, frame::Any frame) {
+  NoticeStop(now);
+  if (frame::Call** call = std::get_if<frame::Call*>(&frame)) {
+    const auto caller = callers_.find(link);
+    return caller != callers_.end() ? OnCallerCall(now, link, caller->second, **call) : Drop(now, link);
+  }
+  const auto found = links_.find(link);
+  if (found == links_.end()) return callers_.contains(link) ? Drop(now, link) : void();
+  Link& from = *found->second;
+  Peer& peer = from.peer;
+  peer.heard_at = now;
+  if (from.parked) return;
+  if (!from.up) return Drop(now, link);
+  if (!doubts_.empty() && doubts_.contains(link)) return WaitBehind(now, link, frame);
+
+  if (frame::Work** work = std::get_if<frame::Work*>(&frame)) {
+    ++peer.received;
+    if (snapshot_) PipelineFor(**work);
+    if (!IsUnheard(peer)) OnPeerWork(now, peer, **work);
+  } else if (frame::Reply** reply = std::get_if<frame::Reply*>(&frame)) {
+    peer.loss = network_.Loss(link);
+    peer.clock.Observe(now, Stamp((*reply)->sent_at));
+    // A host answers in its own name only.
+    if (std::optional<frame::Answer>& answer = (*reply)->outcome.answer; answer && peer.Is(wire::Hello::HOST))
+      answer->host = peer.hello.name();
+    if (!IsUnheard(peer)) OnPeerReply(now, peer, **reply);
+  } else if (frame::Cancel** cancel = std::get_if<frame::Cancel*>(&frame)) {
+    if (!IsUnheard(peer)) OnPeerCancel(now, peer, **cancel);
+  }
+}
+
+void MeshRole::OnPeerWork(Time now, Peer& peer, frame::Work& work) {
+  OnPeerMessage(now, peer, frame::ToMessage(&work));
+}
+
+void MeshRole::OnPeerReply(Time now, Peer& peer, frame::Reply& reply) {
+  OnPeerMessage(now, peer, frame::ToMessage(&reply));
+}
+
+void MeshRole::OnPeerCancel(Time now, Peer& peer, const frame::Cancel& cancel) {
+  OnPeerMessage(now, peer, frame::ToMessage(&cancel));
+}
+
+void MeshRole::OnCallerCall(Time now, LinkId link, const Credential& caller, frame::Call& call) {
+  OnCallerMessage(now, link, Credential(caller), frame::ToMessage(&call));
+}
+
 void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
+  if (frame::AsFrame(message, [&](frame::Any frame) { OnFrame(now, link, frame); })) return;
   NoticeStop(now);
   const auto found = links_.find(link);
   if (found == links_.end()) {
@@ -158,20 +207,13 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
     if (snapshot_ && !snapshot_->state().slice()) network_.SendState(link, signatures_.Signed(snapshot_));
     return;
   }
-  if (message.has_work()) ++peer.received;
-  if (message.has_work() && snapshot_) PipelineFor(*message.mutable_work());
-  if (message.has_reply() || message.has_beat()) peer.loss = network_.Loss(link);
-  if (message.has_reply()) peer.clock.Observe(now, message.reply().sent_us());
-  // A host answers in its own name only.
-  if (peer.Is(wire::Hello::HOST) && message.reply().has_answer())
-    message.mutable_reply()->mutable_answer()->set_host(peer.hello.name());
   if (message.has_beat()) {
+    peer.loss = network_.Loss(link);
     peer.beat = message.beat();
     if (RefuseEarlierRelease(now, peer)) return;
     OnBeat(now, peer);
   }
-  const bool unheard = peer.namesake || peer.version < peer.inherited;
-  if (unheard ? !message.has_read_request() : IsInAnothersName(now, peer, message)) return;
+  if (IsUnheard(peer) ? !message.has_read_request() : IsInAnothersName(now, peer, message)) return;
   OnPeerMessage(now, peer, std::move(message));
 }
 
@@ -245,6 +287,19 @@ void MeshRole::CollectBasics(MetricSink& sink, size_t open_requests) const {
   sink.Gauge("tariff_serving", "1 while this node takes work.", Serving() ? 1 : 0);
   sink.Gauge("tariff_open_requests", "Requests in flight at this node.", static_cast<double>(open_requests));
   sink.Gauge("tariff_links", "Links to other nodes.", static_cast<double>(peers_.size()));
+}
+
+void MeshRole::SendReply(Time now, Peer& peer, frame::Reply& reply) {
+  reply.received = peer.received;
+  reply.sent_at = now;
+  peer.pulser.Spoke(now);
+  network_.SendFrame(peer.link, &reply);
+  if (self_.kind() == wire::Hello::HOST) BeatAlong(now, peer);
+}
+
+void MeshRole::SendCancel(LinkId link, const frame::Work& work) {
+  const frame::Cancel cancel{work.attempt.id, work.attempt.key};
+  network_.SendFrame(link, &cancel);
 }
 
 void MeshRole::SendReply(Time now, Peer& peer, wire::Message&& message) {

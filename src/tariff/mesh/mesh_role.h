@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -74,6 +75,7 @@ class MeshRole : public virtual Role {
   void OnOpen(Time now, LinkId link, const Credential& peer) final;
   void OnClose(Time now, LinkId link) final;
   void OnMessage(Time now, LinkId link, wire::Message&& message) final;
+  void OnFrame(Time now, LinkId link, frame::Any frame) final;
   void OnState(Time now, LinkId link, SnapshotPtr snapshot) final;
   Time NextWake() const final;
   void OnWake(Time now) final;
@@ -91,6 +93,9 @@ class MeshRole : public virtual Role {
   const std::vector<wire::LineageTip>& lost_tips() const { return lost_tips_; }
   // Its product's in snapshot(), or null if that has gone. Work that has waited here is made to follow it, as
   // work that arrives already does.
+  const PipelinePtr& PipelineFor(frame::Work& work) const {
+    return layouts_.PipelineFor(snapshot_->pipelines(), work);
+  }
   const PipelinePtr& PipelineFor(wire::Work& work) const {
     return layouts_.PipelineFor(snapshot_->pipelines(), work);
   }
@@ -98,12 +103,17 @@ class MeshRole : public virtual Role {
   // The links, for the role and its parts.
   void Send(const Peer& peer, wire::Message&& message) { network_.Send(peer.link, std::move(message)); }
   void SendCopy(const Peer& peer, const wire::Message& message) { network_.SendCopy(peer.link, message); }
-  // Sends a `work`, after the version that it follows.
+  // Sends work, after the version that it follows.
+  void SendWork(Peer& peer, const frame::Work& work) {
+    Offer(peer);
+    network_.SendFrame(peer.link, &work);
+  }
   void SendWork(Peer& peer, const wire::Message& message) {
     Offer(peer);
     SendCopy(peer, message);
   }
-  // Sends a `reply`, which doubles as a pulse.
+  // Sends a reply, which doubles as a pulse. It fills in `sent_at` and `received`.
+  void SendReply(Time now, Peer& peer, frame::Reply& reply);
   void SendReply(Time now, Peer& peer, wire::Message&& message);
   // Sends a beat ahead of its time, when something in it has changed.
   void SendBeat(Time now, Peer& peer, bool urgent = false);
@@ -113,6 +123,7 @@ class MeshRole : public virtual Role {
   void BeatAlong(Time now, Peer& peer);
   void SendBeats(Time now);
   // Tells a peer that the work it was sent needs no more replies.
+  void SendCancel(LinkId link, const frame::Work& work);
   void SendCancel(LinkId link, const wire::Work& work);
   Peer* FindPeer(LinkId link);
   // In the order that they came up.
@@ -144,7 +155,13 @@ class MeshRole : public virtual Role {
   virtual void OnPeerDown(Time now, Peer& peer) = 0;
   // Everything but hellos. For a beat, `peer.beat` is already set.
   virtual void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) = 0;
-  // Links of clients and operators, which have no hello and no beats.
+  // Work follows this node's layout by now. A peer of any kind may send any of these.
+  virtual void OnPeerWork(Time now, Peer& peer, frame::Work& work);
+  virtual void OnPeerReply(Time now, Peer& peer, frame::Reply& reply);
+  virtual void OnPeerCancel(Time now, Peer& peer, const frame::Cancel& cancel);
+  // Links of clients and operators, which have no hello and no beats. `caller` holds until the link is
+  // dropped.
+  virtual void OnCallerCall(Time now, LinkId link, const Credential& caller, frame::Call& call);
   virtual void OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message);
   virtual void OnCallerGone(Time now, LinkId link);
   // snapshot() has risen. Peers are sent it right after.
@@ -218,7 +235,8 @@ class MeshRole : public virtual Role {
   struct Doubt {
     SnapshotPtr offer;
     Time since;
-    std::vector<wire::Message> behind;
+    // Each delivers a message or a frame.
+    std::vector<std::function<void(Time)>> behind;
     size_t bytes = 0;
   };
 
@@ -228,6 +246,7 @@ class MeshRole : public virtual Role {
   void CollectLostTips();
   void TakeState(Time now, Peer& peer, SnapshotPtr snapshot);
   void WaitBehind(Time now, LinkId link, wire::Message&& message);
+  void WaitBehind(Time now, LinkId link, frame::Any frame);
   // Goes on with each link whose offer now passes the check.
   void SettleDoubts(Time now);
   // Also closes the links whose offer has waited too long.
@@ -261,6 +280,7 @@ class MeshRole : public virtual Role {
   // Leaves the peer to get the version elsewhere, unless it has had time to.
   void OfferLater(Time now, Peer& peer);
   void NoticeStop(Time now);
+  static bool IsUnheard(const Peer& peer) { return peer.namesake || peer.version < peer.inherited; }
 
   Network& network_;
   wire::Hello self_;

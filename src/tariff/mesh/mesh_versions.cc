@@ -3,6 +3,7 @@
 #include <tuple>
 #include <utility>
 
+#include "tariff/frame/kept.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/fleet_size.h"
 #include "tariff/policy/lineage.h"
@@ -77,9 +78,22 @@ void MeshRole::WaitBehind(Time now, LinkId link, wire::Message&& message) {
   if (message.beat().has_signature()) doubt.offer = doubt.offer->With(message.beat().signature());
   const bool signature = message.beat().has_signature();
   doubt.bytes += message.SpaceUsedLong();
-  doubt.behind.push_back(std::move(message));
+  doubt.behind.emplace_back(
+      [this, link, held = std::move(message)](Time then) mutable { OnMessage(then, link, std::move(held)); });
   if (doubt.bytes > kMostBytesInDoubt) return Drop(now, link);
   if (signature) SettleDoubts(now);
+}
+
+void MeshRole::WaitBehind(Time now, LinkId link, frame::Any frame) {
+  Doubt& doubt = doubts_[link];
+  const auto keep = [&]<class Frame>(Frame* given) {
+    auto held = std::make_shared<frame::Kept<Frame>>(std::move(*given));
+    doubt.bytes += sizeof(*held) + frame::ViewedBytes<Frame>(*held);
+    doubt.behind.emplace_back(
+        [this, link, held](Time then) { OnFrame(then, link, static_cast<Frame*>(held.get())); });
+  };
+  std::visit(keep, frame);
+  if (doubt.bytes > kMostBytesInDoubt) Drop(now, link);
 }
 
 void MeshRole::SettleDoubts(Time now) {
@@ -92,7 +106,7 @@ void MeshRole::SettleDoubts(Time now) {
        found = std::ranges::find_if(doubts_, ends)) {
     const auto settled = doubts_.extract(found);
     if (passes(settled.mapped())) TakeState(now, *FindPeer(settled.key()), std::move(settled.mapped().offer));
-    for (wire::Message& message : settled.mapped().behind) OnMessage(now, settled.key(), std::move(message));
+    for (const auto& deliver : settled.mapped().behind) deliver(now);
   }
 }
 

@@ -5,30 +5,10 @@
 #include "tariff/mesh/prefetch.h"
 
 namespace tariff {
-namespace {
-
-// Freeing a list reads the word before it.
-template <class Number>
-void PrefetchList(const google::protobuf::RepeatedField<Number>& list) {
-  if (!list.empty()) Prefetch(reinterpret_cast<const char*>(list.data()) - sizeof(void*), 1);
-}
-
-const v1::RankRequest& RequestOf(const wire::Message& message) {
-  return message.has_work() ? message.work().request() : message.call();
-}
-
-}  // namespace
 
 OpenRequests::Page::Page() {
   bounds.fill(kNever);
   for (auto& of_timer : times) of_timer.fill(kNever);
-}
-
-void* OpenRequests::Allocate(size_t bytes) {
-  if (std::exchange(next_bytes_, bytes) != bytes) next_.reset(operator new(bytes));
-  void* const memory = std::exchange(next_, decltype(next_)(operator new(bytes))).release();
-  tariff::Prefetch(next_.get(), bytes);
-  return memory;
 }
 
 OpenRequest& OpenRequests::Add(std::unique_ptr<OpenRequest> request, Time due) {
@@ -54,29 +34,12 @@ std::unique_ptr<OpenRequest> OpenRequests::Close(uint64_t id) {
   return closed;
 }
 
-// Each pass follows only pointers that the one before has fetched, so the waits of all requests overlap.
 void OpenRequests::Prefetch(std::span<const uint64_t> ids, size_t request_bytes) const {
-  absl::InlinedVector<const wire::Message*, 32> messages;
   for (const uint64_t id : ids) {
     const OpenRequest* request = Find(id);
     if (request == nullptr) continue;
     tariff::Prefetch(request, request_bytes);
     for (const auto& times : PageAt(id / kPageSize)->times) __builtin_prefetch(&times[id % kPageSize]);
-    messages.push_back(&request->message);
-  }
-  for (const wire::Message* message : messages)
-    message->has_work() ? tariff::Prefetch(message->work()) : tariff::Prefetch(message->call());
-  for (const wire::Message* message : messages) {
-    if (!message->has_work()) continue;
-    const wire::Work& work = message->work();
-    tariff::Prefetch(work.request());
-    if (work.has_study()) tariff::Prefetch(work.study());
-    PrefetchList(work.gain());
-    PrefetchList(work.item_cost_us());
-  }
-  for (const wire::Message* message : messages) {
-    tariff::Prefetch(RequestOf(*message).surface());
-    PrefetchList(RequestOf(*message).features());
   }
 }
 

@@ -26,16 +26,16 @@ class OpenRequests {
   // Ids start at 1. The reference holds until Close.
   template <class Request>
   Request& Open(Time due) {
-    return static_cast<Request&>(
-        Add(std::unique_ptr<Request>(new (Allocate(sizeof(Request))) Request()), due));
+    // Value-initializing would zero the room that it keeps for lists.
+    return static_cast<Request&>(Add(std::make_unique_for_overwrite<Request>(), due));
   }
   OpenRequest* Find(uint64_t id) const {
     const Page* page = PageAt(id / kPageSize);
     return page != nullptr ? page->requests[id % kPageSize].get() : nullptr;
   }
   std::unique_ptr<OpenRequest> Close(uint64_t id);
-  // Starts to fetch these requests, of this size, and their messages. Those of a busy router have left the
-  // cache by the time that a reply comes, and would be fetched one pointer after another.
+  // Starts to fetch these requests, or their first so many bytes. Those of a busy router have left
+  // the cache by the time that a reply comes.
   void Prefetch(std::span<const uint64_t> ids, size_t request_bytes) const;
   size_t size() const { return size_; }
   // In the order of their ids.
@@ -54,7 +54,7 @@ class OpenRequests {
   enum Timer { kDue, kResend, kTimers };
   static constexpr size_t kPageSize = 32;
 
-  struct Page {
+  struct Page : Pooled {
     Page();
 
     size_t open = 0;
@@ -78,7 +78,6 @@ class OpenRequests {
   Page* PageAt(uint64_t number) const {
     return number - first_page_ < pages_.size() ? pages_[number - first_page_].get() : nullptr;
   }
-  void* Allocate(size_t bytes);
   OpenRequest& Add(std::unique_ptr<OpenRequest> request, Time due);
   void Set(Timer timer, uint64_t id, Time at);
   const Alarm& First(Timer timer) const {
@@ -90,12 +89,6 @@ class OpenRequests {
   // A page is null once all its ids have been opened and closed.
   std::deque<std::unique_ptr<Page>> pages_;
   mutable std::array<Queue, kTimers> queues_;
-  // The next request's memory, which is fetched into the cache meanwhile.
-  struct Free {
-    void operator()(void* memory) const { operator delete(memory); }
-  };
-  std::unique_ptr<void, Free> next_;
-  size_t next_bytes_ = 0;
   uint64_t first_page_ = 0;
   uint64_t last_id_ = 0;
   size_t size_ = 0;

@@ -7,6 +7,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "tariff/economy/random.h"
+#include "tariff/mesh/pooled.h"
 #include "tariff/mesh/role.h"
 #include "tariff/mesh/spares.h"
 
@@ -71,7 +72,7 @@ struct Attempt {
 };
 
 // A request in flight at one hop. Each role adds what it needs.
-struct OpenRequest {
+struct OpenRequest : Pooled {
   virtual ~OpenRequest() { Recycle(message); }
 
   // The latest attempt on the link, or null.
@@ -98,6 +99,8 @@ struct OpenRequest {
   LinkId winner{};
   // What to say if no answer comes.
   v1::Refusal::Reason reason = v1::Refusal::NO_TIME;
+  // At a matcher: an earlier copy was sent from above.
+  bool retry = false;
   // Nobody above will try another way, so it waits for one to appear.
   bool waits = false;
   // Its sender has been told to try elsewhere too.

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "tariff/economy/units.h"
+#include "tariff/frame/types.h"
 #include "tariff/mesh/notary.h"
 #include "tariff/policy/snapshot.h"
 #include "tariff/wire/link.pb.h"
@@ -46,6 +47,8 @@ class Network {
   virtual void Send(LinkId link, wire::Message&& message) = 0;
   // For a message that may have to be sent again.
   virtual void SendCopy(LinkId link, const wire::Message& message) { Send(link, wire::Message(message)); }
+  // What each request causes travels as a frame, in order with the messages.
+  virtual void SendFrame(LinkId link, frame::AnyConst frame);
   // Whether megabytes already wait to be sent on it, so that more would only grow stale.
   virtual bool BackedUp(LinkId /*link*/) const { return false; }
   // Whether it is about to be written anyway, so that one more message would share that write.
@@ -97,6 +100,7 @@ class Role {
   virtual void OnOpen(Time now, LinkId link, const Credential& peer) = 0;
   virtual void OnClose(Time now, LinkId link) = 0;
   virtual void OnMessage(Time now, LinkId link, wire::Message&& message) = 0;
+  virtual void OnFrame(Time now, LinkId link, frame::Any frame);
   virtual void OnState(Time now, LinkId link, SnapshotPtr snapshot) = 0;
 
   // Replies with these ids, or responses with these tags, are about to be delivered. It is only a hint, for

@@ -14,9 +14,9 @@ namespace {
 constexpr size_t kPieceBytes = 8 << 10;
 
 // A string may have megabytes to spare, in pages that an earlier use has touched and that nobody counts.
-void ReleaseSpareRoom(std::string& bytes) {
+void ReleaseSpareRoom(const std::string& bytes) {
   const auto page = static_cast<size_t>(getpagesize());
-  void* spare = bytes.data() + bytes.size() + 1;
+  void* spare = const_cast<char*>(bytes.data()) + bytes.size() + 1;
   size_t room = bytes.capacity() - bytes.size();
   if (std::align(page, page, spare, room) != nullptr) madvise(spare, room / page * page, MADV_DONTNEED);
 }
@@ -25,12 +25,12 @@ void ReleaseSpareRoom(std::string& bytes) {
 
 void ByteQueue::Append(std::string_view bytes) { bytes.copy(Extend(bytes.size()).data(), bytes.size()); }
 
-void ByteQueue::Adopt(std::string bytes) {
-  if (bytes.empty()) return;
-  ReleaseSpareRoom(bytes);
+void ByteQueue::Adopt(std::shared_ptr<const std::string> bytes) {
+  if (bytes->empty()) return;
+  ReleaseSpareRoom(*bytes);
   Piece& piece = AddPiece(0);
-  size_ += piece.end = piece.capacity = bytes.size();
-  piece.adopted = std::make_unique<std::string>(std::move(bytes));
+  size_ += piece.end = piece.capacity = bytes->size();
+  piece.adopted = std::move(bytes);
 }
 
 ByteQueue::Piece& ByteQueue::AddPiece(size_t capacity) {

@@ -23,7 +23,7 @@ class ByteQueue {
 
   void Append(std::string_view bytes);
   // The same without a copy.
-  void Adopt(std::string bytes);
+  void Adopt(std::shared_ptr<const std::string> bytes);
   // Adds this many bytes in one piece, for the caller to fill in.
   std::span<char> Extend(size_t bytes);
   // Points `pieces` at the first bytes, and returns how many of them it used.
@@ -41,13 +41,13 @@ class ByteQueue {
   // Its bytes follow it in the same allocation, unless they were adopted. Those from `begin` to `end` wait,
   // and there are some.
   struct Piece {
-    char* bytes() { return adopted ? adopted->data() : reinterpret_cast<char*>(this + 1); }
+    char* bytes() { return adopted ? const_cast<char*>(adopted->data()) : reinterpret_cast<char*>(this + 1); }
 
     Piece* next = nullptr;
     size_t begin = 0;
     size_t end = 0;
     size_t capacity = 0;
-    std::unique_ptr<std::string> adopted{};
+    std::shared_ptr<const std::string> adopted{};
   };
 
   Piece& AddPiece(size_t capacity);

@@ -10,12 +10,6 @@
 namespace tariff {
 namespace {
 
-void WriteHeader(char* out, uint8_t type, size_t body_size) {
-  out[0] = static_cast<char>(type);
-  const uint32_t length = htobe32(static_cast<uint32_t>(body_size));
-  std::memcpy(out + 1, &length, sizeof length);
-}
-
 size_t BodySize(std::string_view header) {
   uint32_t length = 0;
   std::memcpy(&length, &header[1], sizeof length);
@@ -35,9 +29,15 @@ std::string_view Cut(std::string_view& bytes, size_t count) {
 
 }  // namespace
 
+void WriteFrameHeader(char* out, uint8_t type, size_t body_size) {
+  out[0] = static_cast<char>(type);
+  const uint32_t length = htobe32(static_cast<uint32_t>(body_size));
+  std::memcpy(out + 1, &length, sizeof length);
+}
+
 void AppendFrameHeader(std::string& out, uint8_t type, size_t body_size) {
   std::array<char, kFrameHeaderBytes> header;
-  WriteHeader(header.data(), type, body_size);
+  WriteFrameHeader(header.data(), type, body_size);
   out.append(header.data(), header.size());
 }
 
@@ -53,7 +53,7 @@ void AppendFrame(std::string& out, uint8_t type, const google::protobuf::Message
 }
 
 void WriteFrame(std::span<char> out, uint8_t type, const google::protobuf::MessageLite& body) {
-  WriteHeader(out.data(), type, out.size() - kFrameHeaderBytes);
+  WriteFrameHeader(out.data(), type, out.size() - kFrameHeaderBytes);
   body.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(out.data() + kFrameHeaderBytes));
 }
 

@@ -21,6 +21,7 @@ void AppendFrame(std::string& out, uint8_t type, const google::protobuf::Message
 void WriteFrame(std::span<char> out, uint8_t type, const google::protobuf::MessageLite& body);
 // For a body that the caller appends itself.
 void AppendFrameHeader(std::string& out, uint8_t type, size_t body_size);
+void WriteFrameHeader(char* out, uint8_t type, size_t body_size);
 
 // Returns whether to go on.
 using OnFrame = absl::FunctionRef<bool(uint8_t type, std::string_view body)>;

@@ -195,12 +195,20 @@ void GrpcCall::Write(const google::protobuf::MessageLite& message) {
   });
 }
 
-void GrpcCall::Write(std::string_view head, std::string tail) {
+void GrpcCall::Write(std::string_view head, std::shared_ptr<const std::string> tail) {
   Queue([&] {
     std::string beginning;
-    AppendFrameHeader(beginning, kUncompressed, head.size() + tail.size());
+    AppendFrameHeader(beginning, kUncompressed, head.size() + tail->size());
     output_.Append(beginning.append(head));
     output_.Adopt(std::move(tail));
+  });
+}
+
+void GrpcCall::Write(size_t size, absl::FunctionRef<void(std::span<char>)> fill) {
+  Queue([&] {
+    const std::span<char> room = output_.Extend(kFrameHeaderBytes + size);
+    WriteFrameHeader(room.data(), kUncompressed, size);
+    fill(room.subspan(kFrameHeaderBytes));
   });
 }
 

@@ -37,7 +37,9 @@ class GrpcCall {
 
   void Write(const google::protobuf::MessageLite& message);
   // One message, already serialized. Its `tail` is not copied.
-  void Write(std::string_view head, std::string tail);
+  void Write(std::string_view head, std::shared_ptr<const std::string> tail);
+  // One message of this size, which `fill` writes in place.
+  void Write(size_t size, absl::FunctionRef<void(std::span<char>)> fill);
   // Follows what was written. A server ends the call with `status`; a client only stops sending.
   void Finish(absl::Status status = absl::OkStatus());
   void Cancel();

@@ -96,7 +96,7 @@ class ServedCall : public Link, public GrpcCall, public std::enable_shared_from_
   void WriteWith(const v1::RankResponse& response, std::string&& payload) {
     if (payload.empty()) return Write(response);
     const std::string head = SerializeUpToPayload(response, payload.size());
-    Write(head, std::move(payload));
+    Write(head, std::make_shared<const std::string>(std::move(payload)));
   }
 
   void Open(Time now) {

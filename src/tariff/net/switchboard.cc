@@ -1,9 +1,12 @@
 #include "tariff/net/switchboard.h"
 
+#include "tariff/frame/messages.h"
 #include "tariff/mesh/prefetch.h"
 #include "tariff/mesh/spares.h"
 
 namespace tariff {
+
+void Link::SendFrame(frame::AnyConst frame) { SendOwned(frame::ToMessage(frame)); }
 
 Switchboard::~Switchboard() { Detach(); }
 
@@ -35,6 +38,11 @@ void Switchboard::Send(LinkId link, wire::Message&& message) {
 void Switchboard::SendCopy(LinkId link, const wire::Message& message) {
   loop_.turns().CountSent(message);
   if (const auto found = links_.find(link); found != links_.end()) found->second->Send(message);
+}
+
+void Switchboard::SendFrame(LinkId link, frame::AnyConst frame) {
+  loop_.turns().CountSent(frame);
+  if (const auto found = links_.find(link); found != links_.end()) found->second->SendFrame(frame);
 }
 
 bool Switchboard::BackedUp(LinkId link) const {

@@ -19,6 +19,8 @@ class Link {
   virtual ~Link() = default;
   virtual void Send(const wire::Message& message) = 0;
   virtual void SendOwned(wire::Message&& message) { Send(message); }
+  // By default, as the message that it stands for.
+  virtual void SendFrame(frame::AnyConst frame);
   virtual void SendState(const SnapshotPtr& /*snapshot*/) {}
   virtual size_t Unsent() const { return 0; }
   virtual float Loss() const { return 0; }
@@ -44,6 +46,7 @@ class Switchboard final : public Network {
   LinkId Dial(const std::string& address) override;
   void Send(LinkId link, wire::Message&& message) override;
   void SendCopy(LinkId link, const wire::Message& message) override;
+  void SendFrame(LinkId link, frame::AnyConst frame) override;
   bool BackedUp(LinkId link) const override;
   bool Writing(LinkId link) const override;
   float Loss(LinkId link) const override;
@@ -64,6 +67,10 @@ class Switchboard final : public Network {
   // The same for one that has another owner for as long as it is in use.
   void Forget(LinkId id) { links_.erase(id); }
   void Deliver(Time now, LinkId link, wire::Message&& message);
+  void Deliver(Time now, LinkId link, frame::Any frame) {
+    loop_.turns().CountMessage();
+    role_->OnFrame(now, link, frame);
+  }
   bool attached() const { return role_ != nullptr; }
   Role& role() { return *role_; }
   Loop& loop() { return loop_; }

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "tariff/economy/units.h"
-#include "tariff/wire/link.pb.h"
+#include "tariff/frame/types.h"
 
 namespace tariff {
 
@@ -56,6 +56,12 @@ class Turns {
     CountMessage();
     if (message.has_work()) CountRequest(Duration(message.work().time_left_us()));
     if (message.call().has_time_left_us()) CountRequest(Duration(message.call().time_left_us()));
+  }
+  void CountSent(frame::AnyConst frame) {
+    CountMessage();
+    if (const auto* work = std::get_if<const frame::Work*>(&frame)) CountRequest((*work)->attempt.time_left);
+    if (const auto* call = std::get_if<const frame::Call*>(&frame); call != nullptr && (*call)->timed)
+      CountRequest((*call)->attempt.time_left);
   }
   // A request was sent on with this much time left.
   void CountRequest(Duration time_left) { least_left_ = std::min(least_left_, time_left); }

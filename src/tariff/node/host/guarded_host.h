@@ -32,6 +32,7 @@ class GuardedHost final : public Role {
   void OnMessage(Time now, LinkId link, wire::Message&& message) override {
     Enter(now)->OnMessage(now, link, std::move(message));
   }
+  void OnFrame(Time now, LinkId link, frame::Any frame) override { Enter(now)->OnFrame(now, link, frame); }
   void OnState(Time now, LinkId link, SnapshotPtr snapshot) override {
     Enter(now)->OnState(now, link, std::move(snapshot));
   }

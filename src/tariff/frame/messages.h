@@ -1,0 +1,17 @@
+#pragma once
+
+#include "absl/functional/function_ref.h"
+#include "tariff/frame/types.h"
+
+// Frames to and from the protocol buffers that they replace, for code that still holds those.
+namespace tariff::frame {
+
+wire::Message ToMessage(AnyConst frame);
+// Calls `use` with the frame that `message` stands for. False if it stands for none.
+bool AsFrame(const wire::Message& message, absl::FunctionRef<void(Any)> use);
+
+// These view the message, and `scratch`.
+Work WorkOf(const wire::Work& work, std::string& scratch);
+Reply ReplyOf(const wire::Reply& reply);
+
+}  // namespace tariff::frame

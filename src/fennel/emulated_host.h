@@ -36,6 +36,9 @@ class EmulatedHost final : public tariff::Role {
   void OnMessage(tariff::Time now, tariff::LinkId link, tariff::wire::Message&& message) override {
     At(now).OnMessage(now, link, std::move(message));
   }
+  void OnFrame(tariff::Time now, tariff::LinkId link, tariff::frame::Any frame) override {
+    At(now).OnFrame(now, link, frame);
+  }
   void OnState(tariff::Time now, tariff::LinkId link, tariff::SnapshotPtr snapshot) override {
     At(now).OnState(now, link, std::move(snapshot));
   }

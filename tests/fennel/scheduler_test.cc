@@ -9,6 +9,7 @@
 #include "fennel/ranker.h"
 #include "tariff/economy/estimate.h"
 #include "tariff/economy/random.h"
+#include "tariff/frame/public_api.h"
 #include "tariff/host/scheduler.h"
 #include "tariff/mesh/silence.h"
 #include "tariff/policy/file/policy_file.h"
@@ -51,10 +52,10 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
   }
 
   void Send(uint64_t id, float value, std::optional<int> fixed_depth = std::nullopt) {
-    tariff::wire::Work work;
-    tariff::MakeBlind(state_->pipelines().first().catalog(), work);
-    work.set_value(value);
-    if (fixed_depth) work.set_fixed_depth(*fixed_depth);
+    tariff::frame::Work work;
+    tariff::MakeBlind(state_->pipelines().first().catalog(), work.bid);
+    work.bid.value = value;
+    if (fixed_depth) work.terms.fixed_depth = *fixed_depth;
     auto job = std::make_shared<Job>(
         Job::Origin{.id = id, .request_id = id}, now + kDeadline, state_, *state_->pipelines().all().front(),
         *Ranker().Begin(Request(id, {}), state_->pipelines().first().catalog()), work,
@@ -117,7 +118,9 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
     std::vector<Sent>& sent = answers[job.origin().id];
     EXPECT_TRUE(sent.empty() || (sent.back().provisional && !provisional));
     EXPECT_LE(at, job.due());
-    job.Answer(sent.emplace_back(Sent{at, provisional}).answer);
+    tariff::frame::Answer answer;
+    job.Answer(answer);
+    tariff::frame::Fill(answer, sent.emplace_back(Sent{at, provisional}).answer);
   }
   void OnRefusal(Time /*now*/, const Job& job, tariff::v1::Refusal::Reason /*reason*/) override {
     refused.push_back(job.origin().id);

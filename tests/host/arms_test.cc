@@ -28,9 +28,9 @@ class ArmsAtAHost : public SchedulerRig {
   }
 
   std::string ServeWidest(bool candidate) {
-    return Serve([&](wire::Work& work) {
-      work.mutable_study()->set_candidate(candidate);
-      work.set_fixed_depth(pipeline().catalog().FindDepth("widest").value_or(kBaseline));
+    return Serve([&](frame::Work& work) {
+      work.bid.study.Edit().set_candidate(candidate);
+      work.terms.fixed_depth = pipeline().catalog().FindDepth("widest").value_or(kBaseline);
     });
   }
 };
@@ -56,12 +56,12 @@ TEST_F(ArmsAtAHost, ATrialsUserIsNotAnsweredAtADepthThatItsEstimateLeavesOut) {
   snapshot_ = Snapshot::Make(FirstState(policy)).value();
   pace().Adopt(now_, pipeline().catalog(), std::vector<float>(policy.scorers_size(), 1));
   item_us_["light"] = 200;
-  const auto in_trial = [&](wire::Work& work) {
+  const auto in_trial = [&](frame::Work& work) {
     const Catalog& catalog = pipeline().catalog();
-    OfferOnly(catalog, ~(DepthSet{1} << catalog.FindDepth("wide").value_or(1)), work);
-    work.set_fixed_depth(catalog.FindDepth("widest").value_or(kBaseline));
-    work.mutable_study()->set_candidate(true);
-    work.mutable_study()->set_explored_depth(work.fixed_depth());
+    OfferOnly(catalog, ~(DepthSet{1} << catalog.FindDepth("wide").value_or(1)), work.bid);
+    work.terms.fixed_depth = catalog.FindDepth("widest").value_or(kBaseline);
+    work.bid.study.Edit().set_candidate(true);
+    work.bid.study.Edit().set_explored_depth(work.terms.fixed_depth.value_or(kBaseline));
   };
   EXPECT_EQ(Serve(in_trial), "base");
 }

@@ -7,9 +7,8 @@ namespace {
 
 class FirstLeg : public SchedulerRig {
  protected:
-  void SellEveryHead(wire::Work& work) const {
-    work.mutable_handoff()->mutable_worth()->Resize(static_cast<int>(pipeline().splits().heads().size()),
-                                                    0.5F);
+  void SellEveryHead(frame::Work& work) const {
+    work.terms.handoff = {.worth = std::vector<float>(pipeline().splits().heads().size(), 0.5F)};
   }
 };
 
@@ -22,7 +21,7 @@ TEST_F(FirstLeg, AnswersAtItsBestDepthThoughAShallowerHeadIsSoldForMore) {
   on_batch_ = [](const Batch& batch, BatchResult& result) {
     if (batch.stage == 1) result = {.started = result.started, .failed = true};
   };
-  EXPECT_EQ(Serve([this](wire::Work& work) { SellEveryHead(work); }), "wide");
+  EXPECT_EQ(Serve([this](frame::Work& work) { SellEveryHead(work); }), "wide");
 }
 
 // The baseline is expected to take 5 ms, and takes 125 of the 180.
@@ -31,9 +30,9 @@ TEST_F(FirstLeg, GivesASlowBaselineTheTimeThatWasKeptForTheSecondHost) {
     interruptible_ = interruptible;
     Start(1);
     item_us_["light"] = 1250;
-    const auto keep_half = [this](wire::Work& work) {
+    const auto keep_half = [this](frame::Work& work) {
       SellEveryHead(work);
-      work.mutable_handoff()->set_reserved_us(90'000);
+      work.terms.handoff->reserved = Duration(90'000);
     };
     const Time due = now_ + FromMillis(180);
     EXPECT_EQ(Serve(keep_half), "base");
@@ -47,12 +46,13 @@ TEST_F(FirstLeg, SellsNoHeadThatNeedsAnExcludedScorer) {
               depths.other = { stages = [{ light = 400 }, { heavy = 20 }], quality = 2 }
               depths.full = { stages = [{ light = 400 }, { mid = 50 }, { heavy = 20 }], quality = 3 })");
   const int mid = pipeline().catalog().FindScorer("mid").value_or(0);
-  wire::Work work;
+  frame::Work work;
   SellEveryHead(work);
   DepthsOfLeg(pipeline(), ~ScorerSet{0}, pipeline().catalog().Using(mid), FromMillis(180), work);
-  ASSERT_EQ(work.handoff().worth_size(), 2);
+  ASSERT_EQ(work.terms.handoff.value().worth.size(), 2);
   for (int head = 0; head < 2; ++head)
-    EXPECT_EQ(work.handoff().worth(head) == 0, Has(pipeline().splits().heads()[head].scorers, mid));
+    EXPECT_EQ(work.terms.handoff.value().worth[head] == 0,
+              Has(pipeline().splits().heads()[head].scorers, mid));
 }
 
 }  // namespace

@@ -114,10 +114,10 @@ TEST_P(Forecasts, ATrialThatIsNotBoughtIsExplainedByItsForecast) {
 
 TEST_P(Forecasts, ATrialIsAnsweredIfItsForecastWasWrongAndHandedBackEarlyIfNot) {
   Start(1, Policy(true));
-  const auto overstate = [](wire::Work& work) { work.set_item_cost_us(1, 5000); };
-  const auto on_trial = [&](wire::Work& work) {
+  const auto overstate = [](frame::Work& work) { work.bid.item_cost_us[1] = 5000; };
+  const auto on_trial = [&](frame::Work& work) {
     overstate(work);
-    work.set_trial(true);
+    work.terms.trial = true;
   };
   EXPECT_EQ(Serve(overstate), "NO_TIME");
   item_us_["heavy"] = 5000;
@@ -134,7 +134,7 @@ TEST_F(SchedulerRig, AQuietHostRemembersWhatACallCosts) {
   interruptible_ = false;
   call_ = FromMillis(70);
   Start(1);
-  const auto shallow = [](wire::Work& work) { work.set_value(0); };
+  const auto shallow = [](frame::Work& work) { work.bid.value = 0; };
   for (int request = 0; request < 10; ++request) Serve(shallow);
   RunFor(seconds(10));
   Admit(shallow);

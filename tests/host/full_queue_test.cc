@@ -17,7 +17,7 @@ TEST_F(FullQueue, TheLeastValuableDepthGivesWayToABaseline) {
               depths.deep = { stages = [{ light = 10 }, { heavy = 5 }], quality = 2 })");
   const auto cheap = [](uint64_t id) { return id % 2 == 0; };
   for (uint64_t id = 1; id <= 5300; ++id, RunFor(Duration(500)))
-    Admit([&](wire::Work& work) { work.set_value(cheap(id) ? 1 : 1000); });
+    Admit([&](frame::Work& work) { work.bid.value = cheap(id) ? 1 : 1000; });
   EXPECT_THAT(recorded_, testing::IsEmpty());
   int cut = 0;
   for (const auto& [id, depth] : outcomes_) {
@@ -35,7 +35,7 @@ TEST_F(FullQueue, APatientBaselineGivesWayToAnUrgentOne) {
               depths.base = { stages = [{ light = 10 }], quality = 1 })");
   for (int request = 0; request < 4096; ++request) Admit();
   const uint64_t patient = Admit();
-  const uint64_t urgent = Admit([](wire::Work& work) { work.set_time_left_us(180'000); });
+  const uint64_t urgent = Admit([](frame::Work& work) { work.attempt.time_left = Duration(180'000); });
   RunFor(FromMillis(20));
   EXPECT_EQ(outcomes_[urgent], "base");
   EXPECT_EQ(outcomes_[patient], "TOO_MANY_REQUESTS");
@@ -46,7 +46,7 @@ TEST(Runs, AnAnswerIsForgottenWhenItIsDueThoughAnEarlierOneIsNot) {
   Runs runs;
   const auto at = [](int second) { return Time(std::chrono::seconds(second)); };
   for (const int due : {30, 1}) {
-    runs.Open(at(0), due, at(due)).latest = "an answer";
+    runs.Open(at(0), due, at(due)).latest = std::make_unique<frame::Kept<frame::Reply>>();
     runs.End(due);
   }
   runs.Open(at(2), 3, at(3));

@@ -43,7 +43,7 @@ TEST_P(Listwise, EachAnswerComesOfOneCallOfItsOwn) {
                depths.80 = { stages = [{ light = 100 }, { heavy = 80 }], quality = 3 })");
   // From idle to full and back, so that plans change under way.
   for (int request = 0; request < 300; ++request) {
-    Admit([&](wire::Work& work) { work.set_value(static_cast<float>(1 + request % 7)); });
+    Admit([&](frame::Work& work) { work.bid.value = static_cast<float>(1 + request % 7); });
     RunFor(FromMillis(request / 100 == 1 ? 4 : 20));
   }
   RunFor(FromMillis(200));

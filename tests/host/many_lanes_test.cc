@@ -61,9 +61,9 @@ TEST_F(ManyLanes, AWholeStageRunsThoughNoLaneAloneHasRoomForIt) {
     Begin(lanes, 1, 30ms);
     EXPECT_EQ(Serve(), "base") << lanes;
     for (int request = 0; request < 20; ++request) Serve();
-    wire::HostLoad load;
+    frame::HostLoad load;
     scheduler_->Describe(now_, load);
-    EXPECT_EQ(load.blocked_ms(), 0) << lanes;
+    EXPECT_EQ(load.blocked_ms, 0) << lanes;
   }
 }
 
@@ -104,7 +104,7 @@ TEST_F(ManyLanes, ALongOptionalCallLeavesLanesForBaselines) {
   RunFor(kWindow);
   const uint64_t deep = Admit();
   RunFor(50ms);
-  const uint64_t plain = Admit([](wire::Work& work) { work.set_value(0); });
+  const uint64_t plain = Admit([](frame::Work& work) { work.bid.value = 0; });
   RunFor(50ms);
   EXPECT_EQ(outcomes_[plain], "base");
   RunFor(1s);

@@ -17,15 +17,15 @@ class NearMiss : public SchedulerRig {
         depths.deep = { stages = [{ light = 2400 }, { heavy = 80 }], quality = 2.1 })");
     const uint64_t id = Admit();
     RunFor(FromMillis(130));
-    for (int other = 0; other < others; ++other) Admit([](wire::Work& work) { work.set_value(0); });
+    for (int other = 0; other < others; ++other) Admit([](frame::Work& work) { work.bid.value = 0; });
     return id;
   }
 
   void Interrupt(Time now, int lane) override { CutShort(now, lane); }
   void OnAnswer(Time now, Job& job, bool provisional) override {
-    v1::Answer answer;
+    frame::Answer answer;
     job.Answer(answer);
-    sent_[job.origin().id] = answer.depth();
+    sent_[job.origin().id] = answer.depth;
     SchedulerRig::OnAnswer(now, job, provisional);
   }
 

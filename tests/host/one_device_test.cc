@@ -25,7 +25,7 @@ class KnownBugOfOneDevice : public SchedulerRig {
     outcomes_.clear();
     Random random(2);
     for (int request = 0; request < 3000; ++request) {
-      Admit([&](wire::Work& work) { work.set_value(static_cast<float>(1 + random.Uniform())); });
+      Admit([&](frame::Work& work) { work.bid.value = static_cast<float>(1 + random.Uniform()); });
       RunFor(FromSeconds(-std::log(1 - random.Uniform()) / 150));
     }
     RunFor(kWindow);

@@ -52,9 +52,9 @@ class OrderOfCuts : public SchedulerRig {
     return losses;
   }
   uint64_t AdmitWorth(float value, const std::string& surface = "") {
-    return Admit([&](wire::Work& work) {
-      work.set_value(value);
-      work.mutable_request()->set_surface(surface);
+    return Admit([&](frame::Work& work) {
+      work.bid.value = value;
+      work.request.surface = surface;
     });
   }
   // The heavy scorer fails on that request alone.

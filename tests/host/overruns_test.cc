@@ -20,15 +20,15 @@ class Overruns : public SchedulerRig {
   }
 
   uint64_t AdmitOfAds() {
-    return Admit([](wire::Work& work) { work.set_tenant("surface/ads"); });
+    return Admit([](frame::Work& work) { work.entry.tenant = "surface/ads"; });
   }
   // In milliseconds: all of it, and the baselines' part.
   std::pair<uint64_t, uint64_t> Overage() {
-    wire::Reply reply;
+    frame::Reply reply;
     scheduler_->MoveOveragesTo(0, reply);
-    if (reply.overages().empty()) return {};
-    EXPECT_EQ(reply.overages(0).tenant(), "surface/ads");
-    return {reply.overages(0).lane_us() / 1000, reply.overages(0).baseline_us() / 1000};
+    if (reply.tail->overages().empty()) return {};
+    EXPECT_EQ(reply.tail->overages(0).tenant(), "surface/ads");
+    return {reply.tail->overages(0).lane_us() / 1000, reply.tail->overages(0).baseline_us() / 1000};
   }
 
   int slow_stage_ = 0;

@@ -25,9 +25,9 @@ class OwnCosts : public SchedulerRig {
   void Load(double rate, Duration length) {
     outcomes_.clear();
     for (const Time until = now_ + length; now_ < until;) {
-      Admit([&](wire::Work& work) {
-        work.mutable_request()->set_user_id(random_.Next());
-        work.set_value(static_cast<float>(std::exp(3 * random_.Uniform())));
+      Admit([&](frame::Work& work) {
+        work.request.user_id = random_.Next();
+        work.bid.value = static_cast<float>(std::exp(3 * random_.Uniform()));
       });
       RunFor(FromSeconds(-std::log1p(-random_.Uniform()) / rate));
     }

@@ -6,6 +6,7 @@
 #include "host/scheduler_rig.h"
 #include "tariff/cost/source_means.h"
 #include "tariff/economy/random.h"
+#include "tariff/frame/messages.h"
 
 namespace tariff {
 namespace {
@@ -53,13 +54,13 @@ class HostProbes : public SchedulerRig, public testing::WithParamInterface<Calls
     for (const Time until = now_ + length; now_ < until; RunFor(FromMillis(25 / lanes))) Admit();
   }
   // As its gateway sends a request that states these costs.
-  std::function<void(wire::Work&)> Stated(float light, float heavy, SourceMeans::Source source = {}) {
-    return [=, this](wire::Work& work) {
+  std::function<void(frame::Work&)> Stated(float light, float heavy, SourceMeans::Source source = {}) {
+    return [=, this](frame::Work& work) {
       std::array costs{light, heavy};
       means_.Tick(now_);
-      means_.Forecast(snapshot_->pipelines().first().catalog(), source, 0b11, costs, *work.mutable_study());
-      std::ranges::copy(costs, work.mutable_item_cost_us()->begin());
-      work.set_trial(true);
+      means_.Forecast(snapshot_->pipelines().first().catalog(), source, 0b11, costs, work.bid.study.Edit());
+      std::ranges::copy(costs, work.bid.item_cost_us.begin());
+      work.terms.trial = true;
       sent_ = work;
     };
   }
@@ -67,15 +68,15 @@ class HostProbes : public SchedulerRig, public testing::WithParamInterface<Calls
   std::string ServeStated(float light, float heavy) {
     measured_.Clear();
     std::string outcome = Serve(Stated(light, heavy));
-    means_.OnAnswer(snapshot_->pipelines().first().catalog(), sent_, measured_);
+    means_.OnAnswer(snapshot_->pipelines().first().catalog(), frame::ToMessage(&sent_).work(), measured_);
     return outcome;
   }
   // A request whose costs are the policy's, and are a caller's.
-  static std::function<void(wire::Work&)> Flagged(bool probed, bool timed = false) {
-    return [=](wire::Work& work) {
-      work.mutable_study()->set_cost_source(1);
-      work.mutable_study()->set_probed_scorers(probed ? 1U << kLight : 0);
-      work.mutable_study()->set_timed_scorers(timed ? 1U << kLight : 0);
+  static std::function<void(frame::Work&)> Flagged(bool probed, bool timed = false) {
+    return [=](frame::Work& work) {
+      work.bid.study.Edit().set_cost_source(1);
+      work.bid.study.Edit().set_probed_scorers(probed ? 1U << kLight : 0);
+      work.bid.study.Edit().set_timed_scorers(timed ? 1U << kLight : 0);
     };
   }
   void EndListsAt(int length) {
@@ -89,14 +90,14 @@ class HostProbes : public SchedulerRig, public testing::WithParamInterface<Calls
   // A request that states this much for an item of its baseline, and truly takes it.
   uint64_t AdmitDear(Duration item, SourceMeans::Source source = {}) {
     dear_item_ = item;
-    return Admit([&](wire::Work& work) {
+    return Admit([&](frame::Work& work) {
       Stated(static_cast<float>(item.count()), 500, source)(work);
-      work.mutable_request()->set_user_id(kDear);
+      work.request.user_id = kDear;
     });
   }
 
   SourceMeans means_;
-  wire::Work sent_;
+  frame::Work sent_;
   Duration spent_{};
   std::vector<std::pair<Time, Time>> runs_;
   Duration dear_item_{};
@@ -206,9 +207,9 @@ TEST_P(HostProbes, ATrulyDearBaselineCostsOneItemAndLeavesThePaceAlone) {
 TEST_P(HostProbes, ATrulyDearDepthCostsOneItemAndIsReported) {
   Begin();
   item_us_["heavy"] = 15'000;
-  const auto heavy_is_a_prior = [](wire::Work& work) {
+  const auto heavy_is_a_prior = [](frame::Work& work) {
     Flagged(false)(work);
-    work.mutable_study()->set_probed_scorers(1U << kHeavy);
+    work.bid.study.Edit().set_probed_scorers(1U << kHeavy);
   };
   EXPECT_EQ(Serve(heavy_is_a_prior), "base");
   EXPECT_LE(spent_, FromMillis(22));
@@ -287,10 +288,10 @@ TEST_P(HostProbes, AMixOfTrulyDearRequestsKeepsToTheBudget) {
   Random random(1);
   for (int request = 0; request < 1500; ++request) {
     const int times = random.Uniform() < 0.7 ? 1 : std::array{4, 12, 80}[random.Next() % 3];
-    Admit([&](wire::Work& work) {
+    Admit([&](frame::Work& work) {
       Stated(50.F * static_cast<float>(times), 500.F * static_cast<float>(times))(work);
-      work.mutable_request()->set_user_id(kFirstUser + times);
-      work.set_trial(times == 80);
+      work.request.user_id = kFirstUser + times;
+      work.terms.trial = times == 80;
     });
     RunFor(FromMillis(random.Uniform() * 66));
   }
@@ -337,9 +338,9 @@ TEST_P(HostProbes, ANewSourcesItemKeepsToTheBudgetUpToTheDeclaredBound) {
       for (const char* caller : {"a", "b", "c", "d"}) {
         Load(busy * lanes * allowance, FromMillis(1500));
         dear_item_ = FromMillis(item_ms);
-        Admit([&](wire::Work& work) {
+        Admit([&](frame::Work& work) {
           Stated(0.05F, 0.5F, {.caller = caller, .surface = ""})(work);
-          work.mutable_request()->set_user_id(kDear);
+          work.request.user_id = kDear;
         });
       }
       Load(busy * lanes * allowance, FromMillis(2500));
@@ -374,9 +375,9 @@ TEST_P(HostProbes, OneThatIsBorneOutSparesTheRestOfItsBurst) {
   Begin(true, 1, 0.9);
   calls_.clear();
   for (int request = 0; request < 20; ++request) {
-    Admit([&](wire::Work& work) {
+    Admit([&](frame::Work& work) {
       Stated(50, 500)(work);
-      work.set_value(0);
+      work.bid.value = 0;
     });
   }
   RunFor(kWindow);
@@ -396,11 +397,11 @@ TEST_P(SharedProbes, OfManyNewSourcesLeaveTheLaneToTheirWork) {
     outcomes_.clear();
     for (int request = 0; request < 500; ++request, RunFor(FromMillis(20))) {
       const std::string name = std::to_string(request % 50);
-      Admit([&, unit = unit, one_caller = one_caller](wire::Work& work) {
+      Admit([&, unit = unit, one_caller = one_caller](frame::Work& work) {
         Stated(50 * unit, 500 * unit,
                {.caller = one_caller ? "" : std::string_view(name), .surface = name})(work);
-        work.set_value(0);
-        work.set_trial(false);
+        work.bid.value = 0;
+        work.terms.trial = false;
       });
     }
     RunFor(kWindow);
@@ -459,8 +460,8 @@ TEST_P(HostProbes, AFullListKeepsToTheBudgetOfAHostThatHasSeenOnlyShortOnes) {
           record(batch, result);
         };
         // Short lists teach a gateway low costs too.
-        const auto estimate = [&](wire::Work& work) {
-          for (float& cost : *work.mutable_item_cost_us()) cost *= estimated;
+        const auto estimate = [&](frame::Work& work) {
+          for (float& cost : work.bid.item_cost_us) cost *= estimated;
         };
         for (int request = 0; request < 600 && !interruptible_; ++request) Serve(estimate);
         runs_.clear();
@@ -524,13 +525,13 @@ TEST_P(HostProbes, AScorerThatDropsMostItemsIsNotReportedAsDear) {
 TEST_P(HostProbes, ARequestThatIsToRunAloneSharesNoCall) {
   Begin();
   for (const bool alone : {true, false}) {
-    Admit([](wire::Work& work) { work.set_value(0); });
-    Admit([](wire::Work& work) { work.set_value(0); });
-    Admit([&](wire::Work& work) {
+    Admit([](frame::Work& work) { work.bid.value = 0; });
+    Admit([](frame::Work& work) { work.bid.value = 0; });
+    Admit([&](frame::Work& work) {
       Flagged(false, alone)(work);
-      work.set_value(0);
+      work.bid.value = 0;
     });
-    Admit([](wire::Work& work) { work.set_value(0); });
+    Admit([](frame::Work& work) { work.bid.value = 0; });
     RunFor(FromMillis(1200));
     EXPECT_NEAR(measured_.item_cost_us(kLight), alone || batch_items_ == 0 ? 50 : 0, 10) << alone;
   }

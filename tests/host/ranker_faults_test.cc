@@ -19,8 +19,8 @@ class RankerFaults : public SchedulerRig {
       if (result.failed) result.scored = std::max(item - batch.begin, 0);
     };
   }
-  static void WantDeep(wire::Work& work) { work.set_gain(3, 100); }
-  static void WantNoDepth(wire::Work& work) { work.set_value(0); }
+  static void WantDeep(frame::Work& work) { work.bid.gain[3] = 100; }
+  static void WantNoDepth(frame::Work& work) { work.bid.value = 0; }
 };
 
 TEST_F(RankerFaults, ASharedCallHasOneScorerThoughAPolicyRenumbersThem) {
@@ -240,9 +240,9 @@ TEST_F(RankerFaults, ARequestThatHangsHoldsOneThreadAndIsEndedWhenDue) {
     if (batch.stage == 1) result.took = std::chrono::hours(1);
   };
   item_us_["heavy"] = 5000;
-  EXPECT_NE(Serve([](wire::Work& work) {
+  EXPECT_NE(Serve([](frame::Work& work) {
               WantDeep(work);
-              work.set_item_cost_us(1, 5000);
+              work.bid.item_cost_us[1] = 5000;
             }),
             "");
   RunFor(kWindow);
@@ -287,12 +287,12 @@ TEST_F(RankerFaults, AHungLaneMakesItsHostSitOnNoBaselineThatItHasNoAllowanceFor
 
 TEST_F(RankerFaults, OnlyAPinIsCalledOne) {
   Start(1);
-  const auto fix = [](wire::Work& work) { work.set_fixed_depth(kBaseline); };
+  const auto fix = [](frame::Work& work) { work.terms.fixed_depth = kBaseline; };
   Serve(fix);
   EXPECT_EQ(stop_, v1::Explanation::DEADLINE);
-  Serve([&](wire::Work& work) {
+  Serve([&](frame::Work& work) {
     fix(work);
-    work.set_baseline_only(true);
+    work.entry.baseline_only = true;
   });
   EXPECT_EQ(stop_, v1::Explanation::PRICE);
   Adopt(std::string("pinned_depth = 'base'") + kCatalog);

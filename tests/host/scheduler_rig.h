@@ -6,6 +6,7 @@
 #include <map>
 
 #include "tariff/economy/estimate.h"
+#include "tariff/frame/public_api.h"
 #include "tariff/host/scheduler.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/policy/succession.h"
@@ -69,24 +70,24 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   }
 
   // Returns the request's id.
-  uint64_t Admit(const std::function<void(wire::Work&)>& edit = [](wire::Work&) {}) {
-    wire::Work work;
-    MakeBlind(snapshot_->pipelines().first().catalog(), work);
-    work.set_value(1);
-    work.mutable_request()->set_explain(true);
+  uint64_t Admit(const std::function<void(frame::Work&)>& edit = [](frame::Work&) {}) {
+    frame::Work work;
+    MakeBlind(snapshot_->pipelines().first().catalog(), work.bid);
+    work.bid.value = 1;
+    work.request.explain = true;
     edit(work);
     auto ranking = std::make_unique<ScriptedRanking>();
     ranking->rig = this;
-    ranking->surface = work.request().surface();
-    ranking->user = work.request().user_id();
+    ranking->surface = work.request.surface;
+    ranking->user = work.request.user_id;
     ranking->catalog = &snapshot_->pipelines().first().catalog();
     ++admitted_;
-    const Time due = now_ + (work.time_left_us() > 0 ? Duration(work.time_left_us()) : snapshot_->deadline());
-    scheduler_->Admit(now_,
-                      std::make_shared<Job>(Job::Origin{admitted_, admitted_}, due, snapshot_, pipeline(),
-                                            std::move(ranking), work,
-                                            snapshot_->pipelines().first().catalog().enabled(), pace()),
-                      false, work.trial());
+    const Time due =
+        now_ + (work.attempt.time_left > Duration::zero() ? work.attempt.time_left : snapshot_->deadline());
+    auto job = std::make_shared<Job>(Job::Origin{admitted_, admitted_}, due, snapshot_, pipeline(),
+                                     std::move(ranking), work, pipeline().catalog().enabled(), pace());
+    job->set_candidates(candidates_);
+    scheduler_->Admit(now_, std::move(job), false, work.terms.trial);
     return admitted_;
   }
 
@@ -102,7 +103,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   }
 
   // What one request comes to: its depth, its refusal or its error.
-  std::string Serve(const std::function<void(wire::Work&)>& edit = [](wire::Work&) {}) {
+  std::string Serve(const std::function<void(frame::Work&)>& edit = [](frame::Work&) {}) {
     const uint64_t id = Admit(edit);
     RunFor(FromMillis(200));
     return outcomes_[id];
@@ -146,8 +147,10 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   }
 
   void OnAnswer(Time /*now*/, Job& job, bool provisional) override {
+    frame::Answer view;
+    job.Answer(view);
     v1::Answer answer;
-    job.Answer(answer);
+    frame::Fill(view, answer);
     if (provisional) return;
     outcomes_[job.origin().id] = answer.depth();
     explanation_ = answer.explanation();
@@ -178,6 +181,8 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   std::map<std::string, int> item_us_{{"light", 50}, {"heavy", 500}};
   std::function<void(const Batch&, BatchResult&)> on_batch_ = [](const Batch&, BatchResult&) {};
   std::optional<int> list_length_;
+  // How many a request carries.
+  int candidates_ = 0;
   float trial_item_us_ = 0;
   // Scorers.
   std::string listwise_;

@@ -115,7 +115,7 @@ TEST_F(SharedCalls, ARequestThatIsTriedAgainAloneWaitsForItsFirstItemBesideIdleL
       depths.wide = { stages = [{ light = 250 }], quality = 2 })");
   whole_calls_fail_for_ = "bad";
   for (int request = 0; request < 120; ++request) {
-    Admit([&](wire::Work& work) { work.mutable_request()->set_surface(request % 3 == 0 ? "bad" : "feed"); });
+    Admit([&](frame::Work& work) { work.request.surface = request % 3 == 0 ? "bad" : "feed"; });
     RunFor(FromMillis(request % 12 == 11 ? 200 : request % 5));
   }
   for (const auto& [id, outcome] : outcomes_) EXPECT_EQ(outcome, id % 3 == 1 ? "RANKER_FAILED" : "wide");
@@ -126,9 +126,9 @@ TEST_F(SharedCalls, OneThatFailsAsAWholeFailsOnlyTheRequestThatFailsAlone) {
   Start(1);
   whole_calls_fail_for_ = "bad";
   for (const char* surface : {"feed", "feed", "bad", "feed"}) {
-    Admit([&](wire::Work& work) {
-      work.set_value(0);
-      work.mutable_request()->set_surface(surface);
+    Admit([&](frame::Work& work) {
+      work.bid.value = 0;
+      work.request.surface = surface;
     });
   }
   RunFor(kWindow);
@@ -155,10 +155,9 @@ TEST_F(SharedCalls, KeepUpWithBaselinesThatAreFarCheaperThanThePolicySays) {
         scheduler_->lanes().SetAllowance(now_, 0.9);
         const auto send = [&](int requests, Duration apart) {
           for (int request = 0; request < requests; ++request, RunFor(apart)) {
-            Admit([&](wire::Work& work) {
-              work.set_trial(request % 10 == 0);
-              for (float& cost : *work.mutable_item_cost_us())
-                cost /= estimated ? static_cast<float>(times) : 1;
+            Admit([&](frame::Work& work) {
+              work.terms.trial = request % 10 == 0;
+              for (float& cost : work.bid.item_cost_us) cost /= estimated ? static_cast<float>(times) : 1;
             });
           }
         };
@@ -209,7 +208,7 @@ class AfterAFailover : public SharedCalls {
     RunFor(FromMillis(100));
     outcomes_.clear();
     for (int request = 0; request < 15; ++request)
-      Admit([&](wire::Work& work) { work.set_casualties(casualties); });
+      Admit([&](frame::Work& work) { work.attempt.casualties = casualties; });
     RunFor(kWindow);
     return Refused();
   }
@@ -228,9 +227,9 @@ TEST_F(SharedCalls, HoldNoBaselineThatMayHaveHungOrKilledTwoRankers) {
   batch_items_ = 10'000;
   Start(1);
   for (int request = 0; request < 4; ++request) {
-    Admit([](wire::Work& work) {
-      work.set_value(0);
-      work.set_casualties(2);
+    Admit([](frame::Work& work) {
+      work.bid.value = 0;
+      work.attempt.casualties = 2;
     });
   }
   RunFor(kWindow);
@@ -281,9 +280,9 @@ class OverstatedBound : public SharedCalls {
     return Refused();
   }
   void AdmitWith(int candidates) {
-    Admit([&](wire::Work& work) {
-      for (int id = 0; id < candidates; ++id) work.mutable_request()->mutable_candidates()->add_ids(id);
-    });
+    candidates_ = candidates;
+    Admit();
+    candidates_ = 0;
   }
 };
 

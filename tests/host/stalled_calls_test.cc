@@ -43,7 +43,7 @@ TEST_F(StalledCalls, HoldUpNoBaselineOfAnIdleHost) {
     StallOnce(0, stall);
     Admit();
     RunFor(stall + 20ms);
-    EXPECT_EQ(Serve([](wire::Work& work) { work.set_value(0); }), "base") << Millis(stall);
+    EXPECT_EQ(Serve([](frame::Work& work) { work.bid.value = 0; }), "base") << Millis(stall);
   }
 }
 

@@ -18,22 +18,22 @@ TEST_F(Steering, AFailureLeavesTheAnswerAtADepthThatTheEstimateLists) {
   on_batch_ = [](const Batch& batch, BatchResult& result) {
     if (batch.stage == 1) result = {.started = result.started, .failed = true};
   };
-  EXPECT_EQ(Serve([&](wire::Work& work) {
-              work.mutable_study()->set_partial(true);
-              work.set_gain(find("widest"), work.gain(find("wide")));
+  EXPECT_EQ(Serve([&](frame::Work& work) {
+              work.bid.study.Edit().set_partial(true);
+              work.bid.gain[find("widest")] = work.bid.gain[find("wide")];
             }),
             "wide");
 }
 
 TEST_F(Steering, AnExplanationNamesTheExperiment) {
   Start(1);
-  EXPECT_EQ(Serve([](wire::Work& work) {
-              work.mutable_study()->set_holdout(true);
-              std::ranges::fill(*work.mutable_gain(), 0);
+  EXPECT_EQ(Serve([](frame::Work& work) {
+              work.bid.study.Edit().set_holdout(true);
+              std::ranges::fill(work.bid.gain, 0);
             }),
             "base");
   EXPECT_EQ(stop_, v1::Explanation::HOLDOUT);
-  EXPECT_EQ(Serve([](wire::Work& work) { work.mutable_study()->set_explored_depth(2); }), "widest");
+  EXPECT_EQ(Serve([](frame::Work& work) { work.bid.study.Edit().set_explored_depth(2); }), "widest");
   EXPECT_EQ(stop_, v1::Explanation::EXPLORED);
 }
 

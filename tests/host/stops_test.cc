@@ -8,8 +8,8 @@ using Explanations = SchedulerRig;
 
 TEST_F(Explanations, NameThePinOnlyAtThePinnedDepth) {
   Start(1, std::string("pinned_depth = 'widest'") + kCatalog);
-  const auto pin = [&](wire::Work& work) {
-    work.set_fixed_depth(snapshot_->pipelines().first().pinned_depth().value_or(0));
+  const auto pin = [&](frame::Work& work) {
+    work.terms.fixed_depth = snapshot_->pipelines().first().pinned_depth().value_or(0);
   };
   EXPECT_EQ(Serve(pin), "widest");
   EXPECT_EQ(stop_, v1::Explanation::PINNED);

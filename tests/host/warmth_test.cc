@@ -23,9 +23,9 @@ class Warmth : public SchedulerRig {
   }
   int heavy() const { return snapshot_->pipelines().first().catalog().FindScorer("heavy").value(); }
   std::string ServeExpectingWarmth() {
-    return Serve([&](wire::Work& work) {
-      work.mutable_warm_chance()->Resize(2, 0);
-      work.set_warm_chance(heavy(), 1);
+    return Serve([&](frame::Work& work) {
+      work.terms.warm_chance.resize(2);
+      work.terms.warm_chance[heavy()] = 1;
     });
   }
 };
@@ -36,10 +36,7 @@ TEST_F(Warmth, ADepthThatIsTooDearColdIsBoughtWarmOrForItsLaterWorth) {
   EXPECT_EQ(Serve(), "base");
   EXPECT_EQ(ServeExpectingWarmth(), "deep");
   SetWarm(false);
-  EXPECT_EQ(Serve([](wire::Work& work) {
-              for (const float worth : {0.F, 1.5F}) work.add_later_worth(worth);
-            }),
-            "deep");
+  EXPECT_EQ(Serve([](frame::Work& work) { work.terms.later_worth = {0.F, 1.5F}; }), "deep");
 }
 
 TEST_F(Warmth, AFirstCallIsMeteredAsColdWhateverIsExpected) {
@@ -60,7 +57,7 @@ TEST_F(Warmth, AFirstCallIsMeteredAsColdWhateverIsExpected) {
 
 TEST_F(Warmth, LearningIsToldTheColdCost) {
   Begin();
-  Serve([](wire::Work& work) { work.mutable_study()->set_measure(true); });
+  Serve([](frame::Work& work) { work.bid.study.Edit().set_measure(true); });
   EXPECT_NEAR(measured_.item_cost_us(heavy()), 500, 25);
 }
 

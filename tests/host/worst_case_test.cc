@@ -73,7 +73,7 @@ class WorstCases : public SchedulerRig {
     int sent = 0;
     for (const Time until = now_ + length; now_ < until; RunFor(25ms)) {
       const bool dear = ++sent % 150 == 0 && with_dear;
-      Admit([&](wire::Work& work) { work.mutable_request()->set_user_id(dear ? kDear : 0); });
+      Admit([&](frame::Work& work) { work.request.user_id = dear ? kDear : 0; });
     }
     const auto deep = [](const auto& outcome) { return outcome.second == "deep"; };
     return static_cast<double>(std::ranges::count_if(outcomes_, deep)) / sent;
@@ -157,8 +157,8 @@ TEST_F(WorstCases, ASlowSpellBoundsTheItemsOfASharedCallWhateverTheirForecasts) 
     item_us_["light"] = static_cast<int>(400 + 800 * random.Uniform());
     Serve();
     for (const Time until = now_ + 3s; now_ < until; RunFor(15ms))
-      Admit([&](wire::Work& work) {
-        work.set_item_cost_us(0, static_cast<float>(10 + 10 * random.Uniform()));
+      Admit([&](frame::Work& work) {
+        work.bid.item_cost_us[0] = static_cast<float>(10 + 10 * random.Uniform());
       });
     EXPECT_LE(peak_, 1.05) << "seed " << seed;
   }
@@ -189,7 +189,7 @@ TEST_F(WorstCases, AnOverrunAfterABurstOfBaselinesAddsAllOfItsTimeAndNoMore) {
   item_us_["light"] = 10;
   Begin(0.3, kCheapBaseline);
   RunFor(kWindow);
-  for (int request = 0; request < 60; ++request) Admit([](wire::Work& work) { work.set_value(0); });
+  for (int request = 0; request < 60; ++request) Admit([](frame::Work& work) { work.bid.value = 0; });
   RunFor(150ms);
   ASSERT_EQ(Refused(), 0);
   OverrunOnce(800ms);

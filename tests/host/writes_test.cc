@@ -62,9 +62,9 @@ TEST_F(Writes, AnswerARequestForOnlyItsBaselineOnce) {
   for (int request = 0; request < 24; ++request) came_[Admit()] = now_;
   for (int request = 0; request < 100; ++request) {
     scheduler_->SetCellPrice({request % 2 == 0 ? 1e-6F : 1e-3F}, 1);
-    const uint64_t id = Admit([](wire::Work& work) {
-      work.set_fixed_depth(kBaseline);
-      work.set_time_left_us(90'000);
+    const uint64_t id = Admit([](frame::Work& work) {
+      work.terms.fixed_depth = kBaseline;
+      work.attempt.time_left = Duration(90'000);
     });
     came_[id] = now_;
     only_baselines.insert(id);

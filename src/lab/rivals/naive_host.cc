@@ -2,6 +2,7 @@
 
 #include "lab/rivals/naive.h"
 #include "lab/rivals/two_choices.h"
+#include "tariff/frame/public_api.h"
 
 namespace tariff::lab::rivals {
 namespace {
@@ -26,7 +27,7 @@ class NaiveHost final : public Host, public NaiveRole {
     const BatchResult& result = results.front();
     Job& job = *running_[lane];
     if (ledger_ != nullptr)
-      ledger_->OnGrant({job.work.request().request_id(), result.started, result.took, job.optional});
+      ledger_->OnGrant({job.request.request_id(), result.started, result.took, job.optional});
     job.scored += result.scored;
     if (!result.failed && RunNextBatch(now, lane)) return;
     Reply(job, !result.failed);
@@ -37,7 +38,8 @@ class NaiveHost final : public Host, public NaiveRole {
  private:
   struct Job {
     LinkId balancer{};
-    wire::Work work;
+    uint64_t id = 0;
+    v1::RankRequest request;
     Time due;
     SnapshotPtr state;
     int depth = kBaseline;
@@ -60,22 +62,32 @@ class NaiveHost final : public Host, public NaiveRole {
   void OnVersion(Time now) override {
     const int hardware = snapshot()->FindClass(self().hardware()).value_or(0);
     for (int s = 0; s < snapshot()->pipelines().first().catalog().scorer_count(); ++s)
-      class_.pace[s] = 1 / snapshot()->pipelines().first().Speed(hardware, s);
+      pace_[s] = 1 / snapshot()->pipelines().first().Speed(hardware, s);
     if (ledger_ != nullptr) ledger_->OnVersion(now, version(), snapshot()->policy().host_budget());
   }
 
-  void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override {
+  void OnPeerMessage(Time /*now*/, Peer& /*peer*/, wire::Message&& message) override {
     if (message.beat().has_cell()) price_ = {message.beat().cell().price()};
-    if (!message.has_work() || !snapshot()) return;
-    const wire::Work& work = message.work();
+  }
+  void OnPeerReply(Time /*now*/, Peer& /*peer*/, frame::Reply& /*reply*/) override {}
+  void OnPeerCancel(Time /*now*/, Peer& /*peer*/, const frame::Cancel& /*cancel*/) override {}
+
+  void OnPeerWork(Time now, Peer& peer, frame::Work& work) override {
+    if (!snapshot()) return;
     const Catalog& catalog = snapshot()->pipelines().first().catalog();
-    if (work.layout() != catalog.layout()) return;
-    const Duration time_left(work.time_left_us());
-    const DepthCosts costs = CostsOf(catalog, work, class_);
-    const int depth = BestDepth(GainsOf(work), work.value(), costs, catalog.enabled(), price_,
+    v1::RankRequest request;
+    if (work.bid.layout != catalog.layout() || !frame::Fill(work.request, request).ok()) return;
+    const Duration time_left = work.attempt.time_left;
+    std::array<Compute, kMaxScorers> item_costs{};
+    for (int s = 0; s < catalog.scorer_count(); ++s)
+      item_costs[s] = {work.bid.item_cost_us[s] * 1e-3F * pace_[s]};
+    DepthCosts costs;
+    catalog.Costs(item_costs, costs);
+    const int depth = BestDepth(work.bid.gain, work.bid.value, costs, catalog.enabled(), price_,
                                 {kCostCap * Millis(time_left)});
     bought_ += FromMillis(costs[depth].amount);
-    queue_.push_back({peer.link, work, now + time_left, snapshot(), depth, price_});
+    queue_.push_back(
+        {peer.link, work.attempt.id, std::move(request), now + time_left, snapshot(), depth, price_});
     FillLanes(now);
   }
 
@@ -89,7 +101,7 @@ class NaiveHost final : public Host, public NaiveRole {
         Job& job = queue_.front();
         if (now < job.due)
           job.ranking =
-              ranker_.Begin(job.work.request(), job.state->pipelines().first().catalog()).value_or(nullptr);
+              ranker_.Begin(job.request, job.state->pipelines().first().catalog()).value_or(nullptr);
         if (!job.ranking) {
           Reply(job, false);
           continue;
@@ -122,22 +134,21 @@ class NaiveHost final : public Host, public NaiveRole {
   }
 
   void Reply(const Job& job, bool answered) {
-    wire::Message message;
-    wire::Reply& reply = *message.mutable_reply();
-    reply.set_id(job.work.id());
+    frame::Reply reply;
+    reply.id = job.id;
+    Ranked ranked;
     if (answered) {
       const Depth& depth = job.state->pipelines().first().catalog().depths()[job.depth];
-      v1::Answer& answer = *reply.mutable_answer();
-      for (const uint64_t item : job.ranking->Conclude(depth).items) answer.add_items(item);
-      answer.set_depth(depth.name);
-      answer.set_host(self().name());
-      answer.set_version(Number(version()));
-      answer.set_price(job.price.amount);
+      ranked = job.ranking->Conclude(depth);
+      reply.outcome.answer = {.version = version(),
+                              .price = job.price,
+                              .depth = depth.name,
+                              .host = self().name(),
+                              .items = frame::Packed<uint64_t>::Of(ranked.items)};
     } else {
-      reply.mutable_refusal()->set_reason(v1::Refusal::NO_TIME);
-      reply.mutable_refusal()->set_region(self().region());
+      reply.outcome.refusal = {.reason = v1::Refusal::NO_TIME, .region = self().region()};
     }
-    network().Send(job.balancer, std::move(message));
+    network().SendFrame(job.balancer, &reply);
   }
 
   static constexpr Duration kForever = std::chrono::hours(1);
@@ -146,7 +157,7 @@ class NaiveHost final : public Host, public NaiveRole {
   Ranker& ranker_;
   Lanes& lanes_;
   Ledger* ledger_;
-  Stock class_;
+  std::array<float, kMaxScorers> pace_{};
   Price price_;
   Duration bought_{};
   std::deque<Job> queue_;

@@ -28,20 +28,20 @@ constexpr int kRepeatsADeadline = 16;
 
 Compute RequestCosts::ShortCall(Compute fixed) { return kShortCall + fixed * kFixedParts; }
 
-RequestCosts::RequestCosts(const Pipeline& pipeline, const wire::Work& work, const Pace& pace)
-    : pipeline_(&pipeline), callers_costs_(work.study().cost_source() != 0) {
-  const wire::Study& study = work.study();
-  if (callers_costs_ || work.trial()) source_ = Probes::SourceOf(work);
+RequestCosts::RequestCosts(const Pipeline& pipeline, const frame::Work& work, const Pace& pace)
+    : pipeline_(&pipeline), callers_costs_(work.bid.study->cost_source() != 0) {
+  const wire::Study& study = *work.bid.study;
+  if (callers_costs_ || work.terms.trial) source_ = Probes::SourceOf(work.bid, work.request.surface);
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     Line& line = lines_[scorer];
     line.key = pace.keys()[scorer];
-    line.estimate = {work.item_cost_us(scorer) * 1e-3F};
+    line.estimate = {work.bid.item_cost_us[scorer] * 1e-3F};
     if (scorer < study.usual_cost_us_size() && study.usual_cost_us(scorer) > 0)
       line.usual = {std::min(study.usual_cost_us(scorer), kMaxItemCostUs) * 1e-3F};
     if (scorer < study.stated_cost_size() && study.stated_cost(scorer) > 0)
       line.statement = study.stated_cost(scorer);
-    if (scorer < work.warm_chance_size() && work.warm_chance(scorer) > 0)
-      line.warm_chance = std::min(work.warm_chance(scorer), 1.F);
+    if (scorer < std::ssize(work.terms.warm_chance) && work.terms.warm_chance[scorer] > 0)
+      line.warm_chance = std::min(work.terms.warm_chance[scorer], 1.F);
     line.prior = Has(study.probed_scorers(), scorer);
     if (Has(study.timed_scorers(), scorer)) line.next = Next::kTimed;
     line.disputed = line.prior && line.usual > Compute{};
@@ -182,9 +182,9 @@ ScorerSet RequestCosts::Warmed(const Pace& pace) const {
   return scorers;
 }
 
-void RequestCosts::ReportWarmth(const Pace& pace, wire::Reply& reply) const {
+void RequestCosts::ReportWarmth(const Pace& pace, frame::Reply& reply) const {
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer)
-    reply.add_warm_cost(Warm(scorer) ? pace.Warm(key(scorer)).share() : 0);
+    reply.warm_cost.push_back(Warm(scorer) ? pace.Warm(key(scorer)).share() : 0);
 }
 
 bool RequestCosts::OnCall(const Scored& call) {

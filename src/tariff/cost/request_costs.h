@@ -9,6 +9,7 @@
 #include "tariff/cost/probes.h"
 #include "tariff/cost/unit_costs.h"
 #include "tariff/economy/pipeline.h"
+#include "tariff/frame/types.h"
 
 namespace tariff {
 
@@ -47,7 +48,7 @@ class RequestCosts {
   static Compute ShortCall(Compute fixed = {});
 
   // `pipeline` outlives it. `work` and `pace` follow its catalog.
-  RequestCosts(const Pipeline& pipeline, const wire::Work& work, const Pace& pace);
+  RequestCosts(const Pipeline& pipeline, const frame::Work& work, const Pace& pace);
 
   // For lanes whose calls hold this many items at most. Reprice must follow.
   void LimitCalls(int batch_items) { plan_.batch_items = batch_items; }
@@ -88,7 +89,7 @@ class RequestCosts {
   bool any_warm() const { return any_warm_; }
   // The scorers that it has run, and that are known to cache.
   ScorerSet Warmed(const Pace& pace) const;
-  void ReportWarmth(const Pace& pace, wire::Reply& reply) const;
+  void ReportWarmth(const Pace& pace, frame::Reply& reply) const;
 
   void OnTake(int scorer, int items) { last_taken_ = {scorer, items}; }
   // Returns whether the call ends a probe that has borne out its prior.

@@ -22,10 +22,10 @@ class Allowance {
   // False if the host could spend nothing under that matcher's version.
   virtual bool CanBeFedBy(const Peer& matcher) const = 0;
 
-  // Sees every message first. Returns whether the host is to ignore it.
-  virtual bool OnMessage(Time now, Peer& matcher, const wire::Message& message) = 0;
-  // `sent_at` is no later than the matcher sent it.
-  virtual void OnWork(Time now, const Peer& matcher, const wire::Work& work, Time sent_at) = 0;
+  // Sees every message of a matcher first.
+  virtual void OnMessage(Time now, Peer& matcher, const wire::Message& message) = 0;
+  // For a sublease that came with work.
+  virtual void OnSublease(Time now, const Peer& matcher, const wire::Sublease& lease) = 0;
 
   virtual void FillBeat(Time now, const Peer& matcher, wire::Beat& beat) = 0;
   // For work that would outlast its lease.

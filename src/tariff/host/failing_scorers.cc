@@ -31,10 +31,10 @@ DepthSet DepthsUsing(const Catalog& catalog, std::span<const ScorerKey> keys,
 
 }  // namespace
 
-RequestKind KindOf(const wire::Work& work) {
-  const std::hash<std::string> hash;
-  const auto order = static_cast<uint64_t>(std::ilogb(work.value()) >> 2);
-  return RequestKind{Random::Mix(Random::Mix(order + hash(work.tenant())) + hash(work.request().surface()))};
+RequestKind KindOf(const frame::Work& work) {
+  const std::hash<std::string_view> hash;
+  const auto order = static_cast<uint64_t>(std::ilogb(work.bid.value) >> 2);
+  return RequestKind{Random::Mix(Random::Mix(order + hash(work.entry.tenant)) + hash(work.request.surface))};
 }
 
 void FailingScorers::Spell::Renew(Time now) {

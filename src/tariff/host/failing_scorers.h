@@ -5,13 +5,13 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "tariff/cost/pace.h"
-#include "tariff/wire/link.pb.h"
+#include "tariff/frame/types.h"
 
 namespace tariff {
 
 // A request's surface, its tenant and the order of its value.
 enum class RequestKind : uint64_t {};
-RequestKind KindOf(const wire::Work& work);
+RequestKind KindOf(const frame::Work& work);
 
 // Work that fails is over at once, so a host with a broken model would look idle and draw the requests that
 // want that model most. So the matchers hear of any failure, and prefer other hosts: for longer each time,

@@ -7,33 +7,34 @@
 
 namespace tariff {
 
-bool MayResume(const Pipeline& pipeline, Version version, const wire::Work& work) {
-  const wire::Resume& resume = work.resume();
+bool MayResume(const Pipeline& pipeline, Version version, const frame::Work& work) {
+  const wire::Resume& resume = work.tail->resume();
   return resume.layout() == pipeline.id() && resume.head() < pipeline.splits().heads().size() &&
-         Version{resume.version()} <= version && !work.study().judge();
+         Version{resume.version()} <= version && !work.bid.study->judge();
 }
 
 DepthSet DepthsOfLeg(const Pipeline& pipeline, ScorerSet held, DepthSet excluded, Duration time_left,
-                     wire::Work& work) {
+                     frame::Work& work) {
   const Splits& splits = pipeline.splits();
-  if (work.has_resume())
-    return splits.Finished(splits.heads()[work.resume().head()], held) & pipeline.catalog().enabled();
+  if (work.tail->has_resume())
+    return splits.Finished(splits.heads()[work.tail->resume().head()], held) & pipeline.catalog().enabled();
   DepthSet depths = pipeline.catalog().DepthsWith(held);
-  if (work.handoff().worth_size() != std::ssize(splits.heads()) || work.study().judge()) {
-    work.clear_handoff();
+  if (!work.terms.handoff || work.terms.handoff->worth.size() != splits.heads().size() ||
+      work.bid.study->judge()) {
+    work.terms.handoff.reset();
     return depths;
   }
-  wire::Handoff& handoff = *work.mutable_handoff();
+  frame::Handoff& handoff = *work.terms.handoff;
   // Work that was delayed on its way keeps some time for its own stages.
   const Duration spare = time_left - Rhythm::For(pipeline.deadline()).patience;
-  handoff.set_reserved_us(std::clamp(spare, {}, Duration(handoff.reserved_us())).count());
-  for (int index = 0; index < handoff.worth_size(); ++index) {
+  handoff.reserved = std::max(std::min(spare, handoff.reserved), Duration::zero());
+  for (size_t index = 0; index < handoff.worth.size(); ++index) {
     const Splits::Head& head = splits.heads()[index];
     const bool leads_on =
         (splits.Finished(head, ~ScorerSet{0}) & pipeline.catalog().enabled() & ~excluded) != 0;
-    if (!Holds(held, head.scorers) || !leads_on || !std::isfinite(handoff.worth(index)))
-      handoff.set_worth(index, 0);
-    if (handoff.worth(index) > 0) depths |= DepthSet{1} << head.depth;
+    if (!Holds(held, head.scorers) || !leads_on || !std::isfinite(handoff.worth[index]))
+      handoff.worth[index] = 0;
+    if (handoff.worth[index] > 0) depths |= DepthSet{1} << head.depth;
   }
   return depths;
 }

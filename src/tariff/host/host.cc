@@ -7,6 +7,8 @@
 #include "tariff/budget/fence.h"
 #include "tariff/economy/estimate.h"
 #include "tariff/economy/forced_depth.h"
+#include "tariff/frame/host_load.h"
+#include "tariff/frame/public_api.h"
 #include "tariff/host/catching_up.h"
 #include "tariff/host/contain.h"
 #include "tariff/host/handoff.h"
@@ -66,18 +68,21 @@ std::vector<std::string> ContactsOf(const HostConfig& config) {
 }
 
 // The matcher may have chosen under an older version than the one that the answer will state.
-void Pin(const Pipeline& pipeline, wire::Work& work) {
-  const std::optional<int> assigned = AssignedDepth(pipeline, work);
+void Pin(const Pipeline& pipeline, frame::Work& work) {
+  std::optional<uint32_t>& fixed = work.terms.fixed_depth;
+  const std::optional<int> assigned = AssignedDepth(pipeline, work.bid);
   const std::optional<int> pinned =
-      assigned == static_cast<int>(work.fixed_depth()) ? assigned : PinnedDepth(pipeline, work);
-  if (work.baseline_only()) work.set_fixed_depth(kBaseline);
-  if (pinned && !(work.has_fixed_depth() && work.fixed_depth() == kBaseline)) work.set_fixed_depth(*pinned);
+      assigned == static_cast<int>(fixed.value_or(kBaseline)) ? assigned : PinnedDepth(pipeline, work.bid);
+  if (work.entry.baseline_only) fixed = kBaseline;
+  if (pinned && fixed != kBaseline) fixed = *pinned;
 }
 
-wire::Message RefusalFor(v1::Refusal::Reason reason) {
-  wire::Message message;
-  message.mutable_reply()->mutable_refusal()->set_reason(reason);
-  return message;
+// The request as the ranker's API has it. An error is the caller's.
+absl::Status Unpack(frame::Work& work, v1::RankRequest& request) {
+  const std::optional<std::string_view> candidates = std::exchange(work.request.candidates, std::nullopt);
+  if (absl::Status filled = frame::Fill(work.request, request); !filled.ok()) return filled;
+  if (work.entry.short_timeout) request.set_time_left_us(work.entry.short_timeout->count());
+  return candidates ? ParseCandidates(*candidates, *request.mutable_candidates()) : absl::OkStatus();
 }
 
 class HostRole final : public Host, public MeshRole, private Scheduler::Listener {
@@ -123,6 +128,12 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   }
   void OnPeerDown(Time now, Peer& peer) override;
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
+  void OnPeerWork(Time now, Peer& peer, frame::Work& work) override;
+  void OnPeerCancel(Time now, Peer& peer, const frame::Cancel& cancel) override {
+    matchers_.OnHeard(now, peer);
+    if (!peer.IsControl()) Cancel(now, cancel.key, peer.link, cancel.id);
+  }
+  void OnPeerReply(Time /*now*/, Peer& /*peer*/, frame::Reply& /*reply*/) override {}
   void OnPeerState(Time now, SnapshotPtr offered) override {
     catching_up_->Hold(std::move(offered));
     TakeVersion(now);
@@ -142,9 +153,11 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     catching_up_->FillBeat(now, peer, current_, beat);
     if (scorers_changed_) *beat.mutable_scorers() = self().scorers();
     beat.set_leaving(drained_at_ != kNever);
-    shelf_.DescribeInTurn(now, *beat.mutable_host());
     if (now >= error_at_ + kErrorShown) error_.clear();
-    scheduler_.Describe(now, *beat.mutable_host());
+    frame::HostLoad load;
+    shelf_.DescribeInTurn(now, load);
+    scheduler_.Describe(now, load);
+    frame::Fill(load, *beat.mutable_host());
   }
   Time NextTick() const override;
   void OnTick(Time now) override;
@@ -152,27 +165,30 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void OnAnswer(Time now, Job& job, bool provisional) override;
   void OnRefusal(Time now, const Job& job, v1::Refusal::Reason reason) override {
     ++refusals_;
-    wire::Message message = RefusalFor(reason);
-    if (IsRankers(reason)) message.mutable_reply()->set_lane_us(job.spent().count());
-    if (job.lost_a_call() || scheduler_.lanes().Hangs(now, job, rhythm_.pulse))
-      message.mutable_reply()->set_casualties(1);
-    Reply(now, job, std::move(message));
+    frame::Reply reply;
+    if (IsRankers(reason)) reply.lane_time = job.spent();
+    const bool casualty = job.lost_a_call() || scheduler_.lanes().Hangs(now, job, rhythm_.pulse);
+    reply.outcome.refusal = {.reason = reason, .casualties = casualty ? 1U : 0U};
+    Reply(now, job, reply);
   }
   void OnMalformed(Time now, const Job::Origin& origin, std::string cause, Duration spent) override {
-    wire::Message message;
-    message.mutable_reply()->set_lane_us(spent.count());
-    message.mutable_reply()->set_error(AsCause(cause));
-    Reply(now, origin, std::move(message));
+    cause = AsCause(cause);
+    frame::Reply reply;
+    reply.lane_time = spent;
+    reply.outcome.error = cause;
+    Reply(now, origin, reply);
   }
   void OnRankerError(Time now, const absl::Status& error) override {
     if (error_.empty()) error_ = absl::CHexEscape(AsCause(error.message()));
     error_at_ = now;
   }
   // For work that the scheduler never sees.
-  wire::Message Refuse(Time now, const wire::Work& work, v1::Refusal::Reason reason) {
+  frame::Reply Refuse(Time now, const frame::Work& work, v1::Refusal::Reason reason) {
     ++refusals_;
-    if (ledger_ != nullptr) ledger_->OnRefusal(now, {work.request().request_id(), reason});
-    return RefusalFor(reason);
+    if (ledger_ != nullptr) ledger_->OnRefusal(now, {work.request.request_id, reason});
+    frame::Reply reply;
+    reply.outcome.refusal = {.reason = reason};
+    return reply;
   }
 
   // 0 for its own matcher, and 1 for any that stands by.
@@ -181,20 +197,19 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void TakeVersion(Time now);
   void Apply(Time now);
   void FollowRanker(Time now);
-  void OnWork(Time now, Peer& peer, wire::Work& work);
-  void Begin(Time now, const Peer& matcher, const ProductShelf::Product& product, wire::Work& work,
+  void Begin(Time now, const Peer& matcher, const ProductShelf::Product& product, frame::Work& work,
              Duration time_left);
   // The run stops once no copy is left.
   void Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_t> id);
-  void NoteWarmth(Time now, const Job& job, wire::Reply& reply);
+  void NoteWarmth(Time now, const Job& job, frame::Reply& reply);
   // To every copy of the request.
-  void Reply(Time now, const Job::Origin& origin, wire::Message&& message);
+  void Reply(Time now, const Job::Origin& origin, frame::Reply& reply);
   // Likewise, with what the host knows of the job's product.
-  void Reply(Time now, const Job& job, wire::Message&& message) {
-    shelf_.Describe(now, job.pipeline().product(), *message.mutable_reply()->mutable_load());
-    Reply(now, job.origin(), std::move(message));
+  void Reply(Time now, const Job& job, frame::Reply& reply) {
+    shelf_.Describe(now, job.pipeline().product(), reply.load.emplace());
+    Reply(now, job.origin(), reply);
   }
-  void ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Message message);
+  void ReplyOnce(Time now, const Runs::Copy& copy, bool first, frame::Reply& reply);
   // Tells the matchers at once when the host starts or stops taking work.
   void Announce(Time now);
 
@@ -204,6 +219,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Scheduler scheduler_;
   ProductShelf shelf_{scheduler_, self().resumes()};
   Runs runs_;
+  // For the ranker. It keeps its memory from one request to the next.
+  v1::RankRequest request_;
   MainFeeder feeder_;
   RecentKeys recent_keys_;
   std::unique_ptr<Allowance> allowance_;
@@ -275,9 +292,8 @@ void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (message.has_beat() && SeatOf(peer) == 0) fence_.OnOwnMatcher(peer.beat);
   if (message.has_beat() && !peer.IsControl()) fence_.OnMatcher(peer.hello.name(), peer.beat);
   matchers_.OnMessage(now, peer, message);
-  if (peer.IsControl() || allowance_->OnMessage(now, peer, message)) return;
-  if (message.has_work()) return OnWork(now, peer, *message.mutable_work());
-  if (message.has_cancel()) return Cancel(now, message.cancel().key(), peer.link, message.cancel().id());
+  if (peer.IsControl()) return;
+  allowance_->OnMessage(now, peer, message);
   catching_up_->OnMessage(peer, message);
   TakeVersion(now);
 }
@@ -330,52 +346,54 @@ void HostRole::FollowRanker(Time now) {
   if (current_) Apply(now);
 }
 
-void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
-  const Duration waited = peer.clock.Observe(now, work.sent_us());
-  const Runs::Copy copy{peer.link, work.id(), waited, network().CoreWait(now, waited)};
+void HostRole::OnPeerWork(Time now, Peer& peer, frame::Work& work) {
+  matchers_.OnWork(now, peer);
+  if (peer.IsControl()) return;
+  const Duration waited = peer.clock.Observe(now, Stamp(work.attempt.sent_at));
+  const Runs::Copy copy{peer.link, work.attempt.id, waited, network().CoreWait(now, waited)};
   peer.pulser.Owe(now - copy.waited);
-  allowance_->OnWork(now, peer, work, now - copy.waited - peer.round_trip());
-  const uint64_t layout = work.layout();
+  if (work.tail && work.tail->has_sublease()) allowance_->OnSublease(now, peer, work.tail->sublease());
+  const uint64_t layout = work.bid.layout;
   const Pipeline* pipeline = current_ ? PipelineFor(work).get() : nullptr;
   const ProductShelf::Product* product = pipeline != nullptr ? &shelf_.Of(*pipeline) : nullptr;
-  if (work.has_handoff() && (pipeline == nullptr || pipeline->id() != layout || !self().resumes()))
-    work.clear_handoff();
-  const bool held = work.has_resume()
+  if (work.terms.handoff && (pipeline == nullptr || pipeline->id() != layout || !self().resumes()))
+    work.terms.handoff.reset();
+  const bool held = work.tail->has_resume()
                         ? product != nullptr && product->finishes && MayResume(*pipeline, version(), work)
                         : product == nullptr || product->served();
   const bool able = current_ && !catching_up_->HoldsAChange() && scheduler_.lanes().allowance() > 0 && held;
   const Duration time_left =
-      able ? std::clamp(Duration(work.time_left_us()), {}, snapshot()->deadline()) - copy.waited : Duration{};
-  if (time_left <= Duration::zero())
-    return ReplyOnce(now, copy, true, Refuse(now, work, v1::Refusal::NO_TIME));
-  Runs::Run* run = runs_.Find(work.key());
+      able ? std::clamp(work.attempt.time_left, {}, snapshot()->deadline()) - copy.waited : Duration{};
+  if (time_left <= Duration::zero()) {
+    frame::Reply reply = Refuse(now, work, v1::Refusal::NO_TIME);
+    return ReplyOnce(now, copy, true, reply);
+  }
+  Runs::Run* run = runs_.Find(work.attempt.key);
   if (run == nullptr) {
-    run = &runs_.Open(now, work.key(), now + time_left);
+    run = &runs_.Open(now, work.attempt.key, now + time_left);
     run->copies.push_back(copy);
-    run->affinity = work.affinity();
+    run->affinity = work.entry.affinity;
     if (product == nullptr)
-      return OnMalformed(now, {work.key()}, UnknownProduct(work.request().product()), {});
+      return OnMalformed(now, {work.attempt.key}, UnknownProduct(work.request.product), {});
     return Begin(now, peer, *product, work, time_left);
   }
   if (!run->finished) run->copies.push_back(copy);
   if (run->answered()) {
-    wire::Message message;
-    message.mutable_reply()->ParseFromString(run->latest);
-    message.mutable_reply()->set_provisional(!run->finished);
-    ReplyOnce(now, copy, true, std::move(message));
+    run->latest->provisional = !run->finished;
+    ReplyOnce(now, copy, true, *run->latest);
   }
   // The run may have been waiting for a lease.
   scheduler_.Advance(now);
 }
 
-void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product& product, wire::Work& work,
+void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product& product, frame::Work& work,
                      Duration time_left) {
   const Pipeline& pipeline = *product.pipeline;
-  const Job::Origin origin{work.key(), work.request().request_id(), SeatOf(matcher)};
-  if (const absl::Status unpacked = UnpackCandidates(work); !unpacked.ok())
+  const Job::Origin origin{work.attempt.key, work.request.request_id, SeatOf(matcher)};
+  if (const absl::Status unpacked = Unpack(work, request_); !unpacked.ok())
     return OnMalformed(now, origin, std::string(unpacked.message()), {});
   absl::StatusOr<std::unique_ptr<Ranking>> ranking;
-  const absl::Status called = Contain([&] { ranking = ranker_.Begin(work.request(), pipeline.catalog()); });
+  const absl::Status called = Contain([&] { ranking = ranker_.Begin(request_, pipeline.catalog()); });
   if (!called.ok()) ranking = called;
   if (absl::IsInvalidArgument(ranking.status())) {
     return OnMalformed(now, origin, std::string(ranking.status().message()), {});
@@ -384,37 +402,39 @@ void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product&
     const absl::Status error = ranking.ok() ? absl::InternalError("Begin gave no ranking") : ranking.status();
     const v1::Refusal::Reason reason = RefusalOfRanker(error);
     reason == v1::Refusal::RANKER_BUSY ? scheduler_.OnRankerBusy(now) : OnRankerError(now, error);
-    wire::Message message = Refuse(now, work, reason);
-    message.mutable_reply()->set_lane_us(0);
-    return Reply(now, origin, std::move(message));
+    frame::Reply reply = Refuse(now, work, reason);
+    reply.lane_time = Duration::zero();
+    return Reply(now, origin, reply);
   }
 
-  Conform(pipeline.catalog(), work);
+  Conform(pipeline.catalog(), work.bid, work.terms.fixed_depth);
   Pin(pipeline, work);
-  if (work.price() >= 0 && work.horizon() > 0 && !work.has_fixed_depth() && feeder_.Sent(matcher.link)) {
-    scheduler_.SetCellPrice({work.price()}, work.horizon());
+  if (work.terms.price.amount >= 0 && work.terms.horizon > 0 && !work.terms.fixed_depth &&
+      feeder_.Sent(matcher.link)) {
+    scheduler_.SetCellPrice(work.terms.price, work.terms.horizon);
   }
   // It is the sum of each hop's worst usual delay. The hops' own margins cover the first few milliseconds.
-  const Duration delay = std::max(Duration(work.margin_us()) - FromMillis(5), Duration::zero());
+  const Duration delay = std::max(work.attempt.margin - FromMillis(5), Duration::zero());
   // With so little time, a baseline that may be late is better than a refusal.
   const Duration margin = time_left < rhythm_.patience ? Duration::zero() : std::min(delay, time_left / 4);
   const DepthSet excluded = (*ranking)->Excluded();
-  const DepthSet depths = work.has_handoff() || work.has_resume()
+  const DepthSet depths = work.terms.handoff || work.tail->has_resume()
                               ? DepthsOfLeg(pipeline, product.scorers, excluded, time_left - margin, work)
                               : product.depths;
   const DepthSet allowed = depths & ~excluded;
   auto job = std::make_shared<Job>(origin, now + time_left - margin, snapshot(), pipeline,
                                    *std::move(ranking), work, allowed, *product.pace);
+  job->set_candidates(request_.candidates().ids_size());
   if (!config_.tells_warm_from_cold) job->IgnoreWarmth();
   if (v1::Explanation* explanation = job->explanation()) {
-    explanation->set_cell_price(work.price());
+    explanation->set_cell_price(work.terms.price.amount);
     explanation->set_backlog_ms(scheduler_.Backlog(now).amount);
     explanation->set_time_left_ms(Millis(time_left));
   }
-  scheduler_.Admit(now, std::move(job), work.may_bounce(), work.trial());
+  scheduler_.Admit(now, std::move(job), work.attempt.may_bounce, work.terms.trial);
 }
 
-void HostRole::NoteWarmth(Time now, const Job& job, wire::Reply& reply) {
+void HostRole::NoteWarmth(Time now, const Job& job, frame::Reply& reply) {
   const Pace& pace = scheduler_.pace(job.pipeline());
   if (job.costs().any_warm()) job.costs().ReportWarmth(pace, reply);
   if (const uint64_t key = runs_.Find(job.origin().id)->affinity)
@@ -422,58 +442,56 @@ void HostRole::NoteWarmth(Time now, const Job& job, wire::Reply& reply) {
 }
 
 void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
-  wire::Message message;
-  wire::Reply& reply = *message.mutable_reply();
-  if (!provisional) reply.set_lane_us(job.spent().count());
+  frame::Reply reply;
+  if (!provisional) reply.lane_time = job.spent();
   if (job.AddsNothing()) {
-    reply.mutable_refusal();
-    reply.set_warning(job.Warning());
-    return Reply(now, job, std::move(message));
+    reply.outcome.refusal.emplace();
+    if (std::string warning = job.Warning(); !warning.empty())
+      reply.tail.Edit().set_warning(std::move(warning));
+    return Reply(now, job, reply);
   }
-  reply.set_provisional(provisional);
-  v1::Answer& answer = *reply.mutable_answer();
-  reply.set_depth(job.Answer(answer));
-  reply.set_empty(answer.items().empty() && answer.payload().empty() && !(answer.quality() > 0));
+  reply.provisional = provisional;
+  frame::Answer& answer = reply.outcome.answer.emplace();
+  reply.depth = job.Answer(answer);
+  reply.empty = answer.items.empty() && answer.payload.empty() && !(answer.quality.value_or(0) > 0);
   job.HandOff(reply);
   ever_warm_ = ever_warm_ || job.costs().any_warm();
   if (!provisional && ever_warm_) NoteWarmth(now, job, reply);
-  answer.set_host(self().name());
-  answer.set_version(Number(job.snapshot().version()));
-  answer.set_price(job.fixed() ? 0 : job.cleared().amount);
-  if (answer.has_explanation()) {
-    v1::Explanation& explanation = *answer.mutable_explanation();
-    explanation.set_host_price(answer.price());
+  answer.host = self().name();
+  answer.version = job.snapshot().version();
+  answer.price = job.fixed() ? Price{} : job.cleared();
+  if (job.explanation() != nullptr) {
+    v1::Explanation& explanation = *answer.tail.Edit().mutable_explanation();
+    explanation.set_host_price(answer.price.amount);
     explanation.set_host_ms(Millis(now - job.arrived()));
     explanation.set_lane_ms(Millis(job.spent()));
   }
   if (Latencies* latencies = provisional ? nullptr : latencies_.Find(job.pipeline().product()))
     latencies->Add(now - job.arrived());
   answers_ += provisional ? 0 : 1;
-  Reply(now, job, std::move(message));
+  Reply(now, job, reply);
 }
 
-void HostRole::Reply(Time now, const Job::Origin& origin, wire::Message&& message) {
+void HostRole::Reply(Time now, const Job::Origin& origin, frame::Reply& reply) {
   Runs::Run& run = *runs_.Find(origin.id);
   const bool first = !run.answered();
-  const bool last = !message.reply().provisional();
-  run.latest.clear();
-  if (message.reply().has_answer()) message.reply().AppendToString(&run.latest);
-  for (size_t index = 1; index < run.copies.size(); ++index)
-    ReplyOnce(now, run.copies[index], first, message);
-  ReplyOnce(now, run.copies.front(), first, std::move(message));
-  if (last) runs_.End(origin.id);
+  run.latest = reply.outcome.answer ? std::make_unique<frame::Kept<frame::Reply>>(reply) : nullptr;
+  for (size_t index = 1; index < run.copies.size(); ++index) ReplyOnce(now, run.copies[index], first, reply);
+  ReplyOnce(now, run.copies.front(), first, reply);
+  if (!reply.provisional) runs_.End(origin.id);
 }
 
-void HostRole::ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Message message) {
+void HostRole::ReplyOnce(Time now, const Runs::Copy& copy, bool first, frame::Reply& reply) {
   Peer* peer = FindPeer(copy.link);
   if (peer == nullptr) return;
   if (first) peer->pulser.Paid();
-  message.mutable_reply()->set_id(copy.id);
-  message.mutable_reply()->set_transit_us(copy.waited.count());
-  message.mutable_reply()->set_core_wait_us(copy.core_wait.count());
-  scheduler_.Describe(now, *message.mutable_reply()->mutable_load());
-  scheduler_.MoveOveragesTo(SeatOf(*peer), *message.mutable_reply());
-  SendReply(now, *peer, std::move(message));
+  reply.id = copy.id;
+  reply.queueing_delay = copy.waited;
+  reply.core_wait = copy.core_wait;
+  scheduler_.Describe(now, reply.load ? *reply.load : reply.load.emplace());
+  scheduler_.MoveOveragesTo(SeatOf(*peer), reply);
+  SendReply(now, *peer, reply);
+  if (reply.tail) reply.tail.Edit().clear_overages();
 }
 
 void HostRole::Announce(Time now) {
@@ -512,7 +530,10 @@ void HostRole::OnTick(Time now) {
   Announce(now);
   for (Peer* peer : peers()) {
     // Work that was cancelled, or outlasted its reply, is charged by a reply to no request.
-    if (scheduler_.HasOverages(SeatOf(*peer))) ReplyOnce(now, {peer->link, 0, {}}, false, {});
+    if (scheduler_.HasOverages(SeatOf(*peer))) {
+      frame::Reply reply;
+      ReplyOnce(now, {peer->link, 0, {}}, false, reply);
+    }
     if (now >= peer->pulser.PulseAt(rhythm_)) SendBeat(now, *peer);
   }
 }

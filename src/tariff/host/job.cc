@@ -14,10 +14,10 @@ namespace {
 constexpr float kJudgeBid = 100;
 
 // Why a depth was fixed. A matcher also fixes the baseline for a request that has little time left.
-v1::Explanation::Stop WhyFixed(const Pipeline& pipeline, const wire::Work& work) {
-  const bool pinned = pipeline.pinned_depth() == static_cast<int>(work.fixed_depth());
-  if (pinned || work.fixed_depth() != kBaseline) return v1::Explanation::PINNED;
-  return work.baseline_only() ? v1::Explanation::PRICE : v1::Explanation::DEADLINE;
+v1::Explanation::Stop WhyFixed(const Pipeline& pipeline, const frame::Work& work, int depth) {
+  const bool pinned = pipeline.pinned_depth() == depth;
+  if (pinned || depth != kBaseline) return v1::Explanation::PINNED;
+  return work.entry.baseline_only ? v1::Explanation::PRICE : v1::Explanation::DEADLINE;
 }
 
 v1::Explanation::Stop StopFor(Ledger::Step::Fate fate) {
@@ -44,48 +44,48 @@ int ShortestStage(const Catalog& catalog, int scorer) {
 }  // namespace
 
 Job::Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline,
-         std::unique_ptr<Ranking> ranking, const wire::Work& work, DepthSet allowed, const Pace& pace)
+         std::unique_ptr<Ranking> ranking, const frame::Work& work, DepthSet allowed, const Pace& pace)
     : origin_(origin),
       due_(due),
       snapshot_(std::move(snapshot)),
       pipeline_(pipeline),
-      catalog_(work.has_handoff() || work.has_resume() ? &pipeline.with_heads() : &pipeline.catalog()),
+      catalog_(work.terms.handoff || work.tail->has_resume() ? &pipeline.with_heads() : &pipeline.catalog()),
       ranking_(ranking.release(), [catalog = snapshot_](Ranking* done) { delete done; }),
       servable_(allowed),
       allowed_(allowed),
       kind_(KindOf(work)),
-      casualties_(work.casualties()),
-      candidates_(work.request().candidates().ids_size()),
-      sampled_(work.study().measure()),
-      spend_(work.tenant()),
+      casualties_(work.attempt.casualties),
+      sampled_(work.bid.study->measure()),
+      spend_(work.entry.tenant),
       costs_(pipeline, work, pace),
       steps_(catalog().depth_count()) {
-  KeepToArm(work.study().candidate());
+  KeepToArm(work.bid.study->candidate());
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     if (ranking_->Listwise(scorer)) progress_.SetListwise(scorer);
   }
   // It may be what shared calls were lost to, or be sent on beside that request. Only its last try runs
   // alone, since one fault gives a casualty to more requests than a host has calls for.
   for (const Stage& stage : catalog().depths()[kBaseline].stages)
-    isolated_[stage.scorer] = work.casualties() >= kMostCasualties - 1;
+    isolated_[stage.scorer] = work.attempt.casualties >= kMostCasualties - 1;
   Refresh();
   for (int depth = 1; depth < pipeline.catalog().depth_count(); ++depth)
-    steps_.set_worth(depth, {work.value() * work.gain(depth)});
-  for (int depth = 1; depth < std::min(work.later_worth_size(), catalog().depth_count()); ++depth) {
-    if (const Worth later{work.later_worth(depth)}; later > Worth{} && std::isfinite(later.amount))
+    steps_.set_worth(depth, {work.bid.value * work.bid.gain[depth]});
+  for (int depth = 1;
+       depth < std::min<ptrdiff_t>(std::ssize(work.terms.later_worth), catalog().depth_count()); ++depth) {
+    if (const Worth later{work.terms.later_worth[depth]}; later > Worth{} && std::isfinite(later.amount))
       steps_.set_worth(depth, worth(depth) + later);
   }
-  if (work.has_fixed_depth() && work.fixed_depth() < steps_.worths().size())
-    FixAt(static_cast<int>(work.fixed_depth()), WhyFixed(pipeline, work));
-  if (work.study().judge() && !work.has_fixed_depth()) AddJudge(work);
+  if (const std::optional<uint32_t> depth = work.terms.fixed_depth; depth && *depth < steps_.worths().size())
+    FixAt(static_cast<int>(*depth), WhyFixed(pipeline, work, static_cast<int>(*depth)));
+  if (work.bid.study->judge() && !work.terms.fixed_depth) AddJudge(work);
   // Only a pin overrides a caller's estimate.
-  if (!fixed_ || AssignedDepth(pipeline, work) == fixed_depth_) DropLeftOut(work);
-  if (!fixed_ && work.study().holdout()) steered_ = v1::Explanation::HOLDOUT;
-  if (!fixed_ && work.study().has_explored_depth()) steered_ = v1::Explanation::EXPLORED;
-  if (work.has_hold_after_us()) hold_after_ = Duration(work.hold_after_us());
-  if (work.has_handoff() || work.has_resume()) BeginLeg(work);
-  answer_items_ = work.request().answer_items();
-  if (work.request().explain()) explanation_ = std::make_unique<v1::Explanation>();
+  if (!fixed_ || AssignedDepth(pipeline, work.bid) == fixed_depth_) DropLeftOut(work);
+  if (!fixed_ && work.bid.study->holdout()) steered_ = v1::Explanation::HOLDOUT;
+  if (!fixed_ && work.bid.study->has_explored_depth()) steered_ = v1::Explanation::EXPLORED;
+  hold_after_ = work.terms.hold_after;
+  if (work.terms.handoff || work.tail->has_resume()) BeginLeg(work);
+  answer_items_ = work.request.answer_items;
+  if (work.request.explain) explanation_ = std::make_unique<v1::Explanation>();
 }
 
 void Job::TakeWaste(absl::FunctionRef<void(Probes::Figure, Duration)> charge) {
@@ -228,22 +228,22 @@ void Job::KeepToArm(bool candidate) {
 }
 
 // A depth that the estimate leaves out has its parent's gain. It is passed on the way, and never answered at.
-void Job::DropLeftOut(const wire::Work& work) {
-  if (!work.study().partial()) return;
-  for (int depth = 1; depth < work.gain_size(); ++depth) {
-    if (work.gain(depth) == work.gain(pipeline_.catalog().depths()[depth].parent))
+void Job::DropLeftOut(const frame::Work& work) {
+  if (!work.bid.study->partial()) return;
+  for (int depth = 1; depth < std::ssize(work.bid.gain); ++depth) {
+    if (work.bid.gain[depth] == work.bid.gain[pipeline_.catalog().depths()[depth].parent])
       allowed_ &= ~(DepthSet{1} << depth);
   }
   servable_ &= allowed_;
 }
 
-void Job::AddJudge(const wire::Work& work) {
+void Job::AddJudge(const frame::Work& work) {
   const wire::Policy::Learning& settings = pipeline_.learning();
   const std::optional<int> judge = catalog().FindScorer(settings.judge());
   if (!judge || (catalog().Using(*judge) & allowed_) == 0 ||
-      work.study().explored_depth() >= steps_.worths().size())
+      work.bid.study->explored_depth() >= steps_.worths().size())
     return;
-  const auto depth = static_cast<int>(work.study().explored_depth());
+  const auto depth = static_cast<int>(work.bid.study->explored_depth());
   if (!Has(allowed_, depth)) return;
   const int items =
       std::min(static_cast<int>(settings.judge_items()), catalog().depths()[depth].stages.back().items);
@@ -252,7 +252,7 @@ void Job::AddJudge(const wire::Work& work) {
   allowed_ |= DepthSet{1} << steps_.worths().size();
   // The gateway has bounded this work, so no price is to stop it.
   const Worth paid =
-      Price{kJudgeBid * work.price()} * (costs_.plan().item[*judge] * static_cast<float>(items));
+      Price{kJudgeBid * work.terms.price.amount} * (costs_.plan().item[*judge] * static_cast<float>(items));
   steps_.AddDepth(worth(depth) * 2 + std::max(paid, Worth{1e-20F}));
 }
 

@@ -73,7 +73,7 @@ class Job : public std::enable_shared_from_this<Job> {
   // `work` and `pace` follow the `pipeline`, which is one of the snapshot's. `allowed` are the depths that
   // this host may aim for, which for a handoff are those of host/handoff.h.
   Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline,
-      std::unique_ptr<Ranking> ranking, const wire::Work& work, DepthSet allowed, const Pace& pace);
+      std::unique_ptr<Ranking> ranking, const frame::Work& work, DepthSet allowed, const Pace& pace);
 
   const Origin& origin() const { return origin_; }
   // When it is to leave. A baseline may go on into the time that is kept for a handoff.
@@ -174,6 +174,7 @@ class Job : public std::enable_shared_from_this<Job> {
   std::optional<Ready> Onward() const;
   // Hands a lane the first `items` that are ready, or onward. Only the baseline's are not `optional`.
   Batch Take(int items, bool optional);
+  void set_candidates(int count) { candidates_ = count; }
   // How many of its items are among the request's candidates. A ranker may drop any before a later stage.
   int CandidatesIn(const Batch& batch) const {
     return batch.stage == 0 ? std::clamp(candidates_ - batch.begin, 0, batch.size()) : 0;
@@ -201,7 +202,8 @@ class Job : public std::enable_shared_from_this<Job> {
   // came of it. The job then has a shallower answer, unless its status says that it has none.
   absl::Status Conclude(bool baseline);
   // Fills in that ranking, and the explanation if the request asked for one. Returns its depth.
-  int Answer(v1::Answer& answer);
+  // The answer views the job.
+  int Answer(frame::Answer& answer);
   // What the ranking has passed over, whichever depth it is answered at.
   std::string Warning() const;
   bool answered() const { return baseline_.has_value() || resumed(); }
@@ -217,7 +219,7 @@ class Job : public std::enable_shared_from_this<Job> {
   // Gives that time to its baseline, and does no more here. It must be in no queue.
   void ReclaimReserved();
   // Adds to its final answer what a second host needs, if one is to go on.
-  void HandOff(wire::Reply& reply) const;
+  void HandOff(frame::Reply& reply) const;
 
  private:
   friend class JobQueue;
@@ -244,15 +246,15 @@ class Job : public std::enable_shared_from_this<Job> {
     Duration reserved{};
   };
 
-  void BeginLeg(const wire::Work& work);
+  void BeginLeg(const frame::Work& work);
   // Has the ranking name what it keeps, if it has stopped at a head that is sold.
   absl::Status EndFirstLeg();
   absl::Status OpenStage(int stage);
   const Depth& aim() const { return catalog().depths()[has_baseline_ ? target_ : kBaseline]; }
   void FixAt(int depth, v1::Explanation::Stop why);
   void KeepToArm(bool candidate);
-  void DropLeftOut(const wire::Work& work);
-  void AddJudge(const wire::Work& work);
+  void DropLeftOut(const frame::Work& work);
+  void AddJudge(const frame::Work& work);
   bool Judged() const { return with_judge_ && best_ == with_judge_->depth_count() - 1; }
   // The best of these depths that can be answered at, or else the baseline.
   int BestOf(DepthSet depths) const;
@@ -286,7 +288,7 @@ class Job : public std::enable_shared_from_this<Job> {
   DepthSet withdrawn_ = 0;
   RequestKind kind_;
   uint32_t casualties_;
-  int candidates_;
+  int candidates_ = 0;
   // Its side of any staged change.
   bool candidate_ = false;
   bool fixed_ = false;
@@ -330,6 +332,8 @@ class Job : public std::enable_shared_from_this<Job> {
   std::optional<Ranked> deeper_;
   int concluded_ = kBaseline;
   uint32_t answer_items_ = 0;
+  // Of the depth of its last answer, where a candidate has its own.
+  std::string own_name_;
   std::unique_ptr<v1::Explanation> explanation_;
 };
 

@@ -85,21 +85,27 @@ std::string Job::Warning() const {
   return warning.empty() ? warning : AsCause(warning);
 }
 
-int Job::Answer(v1::Answer& answer) {
-  if (const std::optional<Ranked>& ranked = deeper_ ? deeper_ : baseline_) {
-    answer.mutable_items()->Add(ranked->items.begin(), ranked->items.end());
-    answer.mutable_scores()->Add(ranked->scores.begin(), ranked->scores.end());
-    if (!ranked->warning.empty()) answer.set_warning(AsCause(ranked->warning));
-    if (!ranked->payload.empty()) answer.set_payload(ranked->payload);
-    if (ranked->quality) answer.set_quality(*ranked->quality);
+int Job::Answer(frame::Answer& answer) {
+  const std::optional<Ranked>& ranked = deeper_ ? deeper_ : baseline_;
+  if (ranked) {
+    answer.items = frame::Packed<uint64_t>::Of(ranked->items);
+    answer.scores = frame::Packed<float>::Of(ranked->scores);
+    answer.payload = ranked->payload;
+    answer.quality = ranked->quality;
   }
-  if (std::string warning = answer.warning().empty() ? Warning() : ""; !warning.empty())
-    answer.set_warning(std::move(warning));
-  answer.set_depth(catalog().depths()[concluded_].name);
-  if (sampled_ || costs_.callers_costs()) costs_.Report(*answer.mutable_measured(), sampled_);
-  if (sampled_ && !resumed()) MeasureQuality(*answer.mutable_measured());
-  if (explanation_) Explain(concluded_, *answer.mutable_explanation() = *explanation_);
-  if (candidate_) MarkCandidatesNames(pipeline_, answer);
+  std::string warning = ranked && !ranked->warning.empty() ? AsCause(ranked->warning) : "";
+  if (warning.empty()) warning = Warning();
+  if (!warning.empty()) answer.tail.Edit().set_warning(std::move(warning));
+  answer.depth = catalog().depths()[concluded_].name;
+  if (sampled_ || costs_.callers_costs()) costs_.Report(*answer.tail.Edit().mutable_measured(), sampled_);
+  if (sampled_ && !resumed()) MeasureQuality(*answer.tail.Edit().mutable_measured());
+  if (explanation_) Explain(concluded_, *answer.tail.Edit().mutable_explanation() = *explanation_);
+  if (candidate_) {
+    v1::Answer& tail = answer.tail.Edit();
+    tail.mutable_depth()->assign(answer.depth);
+    MarkCandidatesNames(pipeline_, tail);
+    answer.depth = own_name_ = std::exchange(*tail.mutable_depth(), {});
+  }
   return concluded_;
 }
 

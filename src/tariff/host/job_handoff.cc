@@ -7,7 +7,7 @@
 
 namespace tariff {
 
-void Job::BeginLeg(const wire::Work& work) {
+void Job::BeginLeg(const frame::Work& work) {
   leg_ = std::make_unique<Leg>();
   const std::vector<Splits::Head>& heads = pipeline_.splits().heads();
   servable_ &= pipeline_.catalog().enabled();
@@ -15,26 +15,27 @@ void Job::BeginLeg(const wire::Work& work) {
     if (depth >= pipeline_.catalog().depth_count() && !fixed_)
       steps_.set_worth(depth, worth(catalog().depths()[depth].parent));
   }
-  if (work.has_resume()) {
-    const Splits::Head& head = heads[work.resume().head()];
+  if (work.tail->has_resume()) {
+    const Splits::Head& head = heads[work.tail->resume().head()];
     leg_->resumes = has_baseline_ = true;
-    leg_->head = work.resume().head();
-    leg_->kept.assign(work.resume().items().begin(), work.resume().items().end());
+    leg_->head = work.tail->resume().head();
+    leg_->kept.assign(work.tail->resume().items().begin(), work.tail->resume().items().end());
     best_ = target_ = head.depth;
     progress_.StartAfter(head.stages);
     return Refresh();
   }
+  const frame::Handoff handoff = work.terms.handoff.value_or(frame::Handoff{});
   leg_->own_worths.assign(steps_.worths().begin(), steps_.worths().end());
   for (int index = 0; index < std::ssize(heads); ++index) {
     const int depth = heads[index].depth;
-    const Worth sold{work.handoff().worth(index)};
+    const Worth sold{handoff.worth[index]};
     if (fixed_ ? !(sold > Worth{} && Has(allowed_, depth)) && depth != kBaseline : !(sold > worth(depth)))
       continue;
     leg_->sold |= DepthSet{1} << depth;
     if (!fixed_) steps_.set_worth(depth, sold);
   }
   allowed_ |= leg_->sold;
-  leg_->reserved = Duration(work.handoff().reserved_us());
+  leg_->reserved = handoff.reserved;
   due_ -= leg_->reserved;
   hold_after_.reset();
 }
@@ -66,9 +67,9 @@ absl::Status Job::EndFirstLeg() {
   });
 }
 
-void Job::HandOff(wire::Reply& reply) const {
+void Job::HandOff(frame::Reply& reply) const {
   if (!leg_ || resumed() || !leg_->head) return;
-  wire::Resume& resume = *reply.mutable_resume();
+  wire::Resume& resume = *reply.tail.Edit().mutable_resume();
   resume.set_head(*leg_->head);
   resume.mutable_items()->Add(leg_->kept.begin(), leg_->kept.end());
   resume.set_layout(pipeline_.id());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <utility>
 
 #include "tariff/economy/units.h"
@@ -13,7 +14,7 @@ namespace tariff {
 // The lane time that one request has taken, and how much of it its tenant has been charged.
 class JobSpend {
  public:
-  explicit JobSpend(std::string tenant) : tenant_(std::move(tenant)) {}
+  explicit JobSpend(std::string_view tenant) : tenant_(tenant) {}
 
   void Add(Duration took, bool optional) {
     spent_.all += took;

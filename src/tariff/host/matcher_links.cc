@@ -51,14 +51,10 @@ void MatcherLinks::OnPeerDown(Time now, const Peer& peer) {
 }
 
 void MatcherLinks::OnMessage(Time now, const Peer& peer, const wire::Message& message) {
-  if (&peer == attached_) {
-    asked_at_ = kNever;
-    if (message.has_work()) vigil_.OnWork(now);
-  } else if (message.has_work() || message.beat().urgent()) {
-    doubted_at_ = now;
-  }
+  if (&peer != attached_ && message.beat().urgent()) doubted_at_ = now;
   if (message.has_matcher_lists()) directory_.OnLists(peer, message.matcher_lists());
-  if (directory_.revision() != ordered_ || (message.has_beat() && !order_.empty())) wake_at_ = now;
+  OnHeard(now, peer);
+  if (message.has_beat() && !order_.empty()) wake_at_ = now;
   if (!message.beat().has_tenants()) return;
   for (Peer* other : mesh_.peers()) {
     if (other != &peer && other->beat.has_tenants()) mesh_.SendBeat(now, *other);

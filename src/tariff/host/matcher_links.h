@@ -40,7 +40,15 @@ class MatcherLinks {
   }
   void OnVersion(Time now);
   void OnPeerDown(Time now, const Peer& peer);
-  // Sees every message.
+  // These three see all that a peer sends.
+  void OnWork(Time now, const Peer& peer) {
+    &peer == attached_ ? vigil_.OnWork(now) : void(doubted_at_ = now);
+    OnHeard(now, peer);
+  }
+  void OnHeard(Time now, const Peer& peer) {
+    if (&peer == attached_) asked_at_ = kNever;
+    if (directory_.revision() != ordered_) wake_at_ = now;
+  }
   void OnMessage(Time now, const Peer& peer, const wire::Message& message);
   void FillBeat(Time now, const Peer& to, wire::Beat& beat) const;
   Time NextWake() const;

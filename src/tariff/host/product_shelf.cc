@@ -69,26 +69,24 @@ void ProductShelf::Stock(Time now, Product& product) {
   product.calls_filled = FewestCallsFilled(catalog, scheduler_.lanes().batch_items());
 }
 
-void ProductShelf::Describe(Time now, ProductId id, wire::HostLoad& load) const {
+void ProductShelf::Describe(Time now, ProductId id, frame::HostLoad& load) const {
   const Product* found = products_.Find(id);
   if (found == nullptr || found->pace == nullptr) return;
   const Product& product = *found;
   const Pace& pace = *product.pace;
   const bool calls_cost = !scheduler_.lanes().interruptible();
-  load.set_layout(product.pipeline->id());
-  load.set_failing_depths(scheduler_.failing().Withdrawn(now, product.pipeline->catalog(), pace.keys()));
-  load.mutable_pace()->Reserve(static_cast<int>(pace.keys().size()));
+  load.layout = product.pipeline->id();
+  load.failing_depths = scheduler_.failing().Withdrawn(now, product.pipeline->catalog(), pace.keys());
   if (calls_cost) {
-    load.mutable_call_ms()->Reserve(load.pace().Capacity());
     const Stage& first = product.pipeline->catalog().depths()[kBaseline].stages.front();
-    load.set_baseline_call_ms(pace.PlannedCallOf(pace.keys()[first.scorer], first.items).amount);
+    load.baseline_call_ms = pace.PlannedCallOf(pace.keys()[first.scorer], first.items).amount;
   }
   for (size_t index = 0; index < pace.keys().size(); ++index) {
     const ScorerKey scorer = pace.keys()[index];
-    load.add_pace(pace.PlannedOf(scorer));
+    load.pace.push_back(pace.PlannedOf(scorer));
     if (!calls_cost) continue;
     const Compute full_calls = pace.PlannedFullCall(scorer) * static_cast<float>(product.calls_filled[index]);
-    load.add_call_ms((pace.PlannedShareOfFixed(scorer) + full_calls).amount);
+    load.call_ms.push_back((pace.PlannedShareOfFixed(scorer) + full_calls).amount);
   }
 }
 
@@ -108,7 +106,7 @@ void ProductShelf::NextTurn(Time now) {
   while (any_news && now >= held_[turn_]->news_until) turn_ = (turn_ + 1) % held_.size();
 }
 
-void ProductShelf::DescribeInTurn(Time now, wire::HostLoad& load) {
+void ProductShelf::DescribeInTurn(Time now, frame::HostLoad& load) {
   if (held_.empty()) return;
   if (now >= turn_until_) NextTurn(now);
   scheduler_.AgePace(now, *held_[turn_]->pace);

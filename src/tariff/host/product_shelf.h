@@ -42,9 +42,9 @@ class ProductShelf {
   Duration shortest_deadline() const { return shortest_deadline_; }
 
   // Says nothing of a product that has gone.
-  void Describe(Time now, ProductId id, wire::HostLoad& load) const;
+  void Describe(Time now, ProductId id, frame::HostLoad& load) const;
   // For a beat. Ages the paces, and describes the product whose turn it is. Those with news go first.
-  void DescribeInTurn(Time now, wire::HostLoad& load);
+  void DescribeInTurn(Time now, frame::HostLoad& load);
 
  private:
   void Stock(Time now, Product& product);

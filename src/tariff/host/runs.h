@@ -1,13 +1,14 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <queue>
-#include <string>
 #include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
+#include "tariff/frame/kept.h"
 #include "tariff/mesh/role.h"
 
 namespace tariff {
@@ -26,15 +27,14 @@ class Runs {
   };
   struct Run {
     absl::InlinedVector<Copy, 1> copies;
-    // The reply with its latest answer, if it has one, encoded: few are asked for again, and a copy of a
-    // message takes an allocation for each field.
-    std::string latest;
+    // The reply with its latest answer, if it has one.
+    std::unique_ptr<frame::Kept<frame::Reply>> latest;
     Time due;
     // As in its `Work`.
     uint64_t affinity = 0;
     bool finished = false;
 
-    bool answered() const { return !latest.empty(); }
+    bool answered() const { return latest != nullptr; }
   };
 
   // The reference holds until the next call of either. A finished run is remembered until it is due.

@@ -174,8 +174,8 @@ void Scheduler::Settle(Time now, Job& job) {
   sum->set_baseline_us(sum->baseline_us() + more->baseline_us());
 }
 
-void Scheduler::MoveOveragesTo(uint32_t seat, wire::Reply& reply) {
-  for (wire::Overage& overage : overages_[seat]) *reply.add_overages() = std::move(overage);
+void Scheduler::MoveOveragesTo(uint32_t seat, frame::Reply& reply) {
+  for (wire::Overage& overage : overages_[seat]) *reply.tail.Edit().add_overages() = std::move(overage);
   overages_[seat].clear();
 }
 
@@ -424,21 +424,21 @@ Time Scheduler::NextWake() const {
                                                           : std::min(next, lanes_.HungAt(patience, next));
 }
 
-void Scheduler::Describe(Time now, wire::HostLoad& load) {
+void Scheduler::Describe(Time now, frame::HostLoad& load) {
   // The matcher reckons with the allowance, which lanes that share cores do not reach.
   const float stretch = std::max(1.F, static_cast<float>(lanes_.allowance()) / lanes_.Duty(now));
   Compute baselines{Millis(lanes_.Occupied(now)) * static_cast<float>(lanes_.count() * lanes_.allowance())};
   baselines = jobs_.BaselineLeft(baselines);
-  load.set_short_of_cores(stretch > kShortOfCores);
-  load.set_backlog_ms(Backlog(now).amount * stretch / static_cast<float>(lanes_.headroom().paced()));
-  load.set_baseline_ms(baselines.amount * stretch);
-  load.set_tight_ms(Millis(std::max(tight_until_, now) - now));
-  load.set_overdrawn(lanes_.Debts(now).overdrawn);
-  load.set_price(knapsack_.cleared().amount);
-  load.set_cell_price(cell_price_.amount);
-  load.set_spent_us((totals_.baseline_spend + totals_.optional_spend).count());
+  load.short_of_cores = stretch > kShortOfCores;
+  load.backlog = {Backlog(now).amount * stretch / static_cast<float>(lanes_.headroom().paced())};
+  load.baseline_backlog = baselines * stretch;
+  load.tight_ms = Millis(std::max(tight_until_, now) - now);
+  load.overdrawn = lanes_.Debts(now).overdrawn;
+  load.price = knapsack_.cleared();
+  load.matcher_price = cell_price_;
+  load.spent_us = (totals_.baseline_spend + totals_.optional_spend).count();
   const Compute typical = now < baseline_at_ + kTypicalLapse ? typical_baseline_ : Compute{};
-  load.set_blocked_ms(Millis(lanes_.Blocked(now, FromMillis(typical.amount))));
+  load.blocked_ms = Millis(lanes_.Blocked(now, FromMillis(typical.amount)));
 }
 
 }  // namespace tariff

@@ -70,10 +70,10 @@ class Scheduler {
   void Advance(Time now);
   Time NextWake() const;
 
-  void Describe(Time now, wire::HostLoad& load);
+  void Describe(Time now, frame::HostLoad& load);
   // The lane time that tenants' jobs took, for the matcher that sent them. Each is given once.
   bool HasOverages(uint32_t seat) const { return !overages_[seat].empty(); }
-  void MoveOveragesTo(uint32_t seat, wire::Reply& reply);
+  void MoveOveragesTo(uint32_t seat, frame::Reply& reply);
   Compute Backlog(Time now) const { return jobs_.Left(lanes_.Committed(now)) + Owed(now); }
   Price cleared() const { return knapsack_.cleared(); }
   bool hung() const { return hung_; }

@@ -50,7 +50,7 @@ class Sublease final : public Allowance {
     if (capped()) Show(now, {});
   }
   bool CanBeFedBy(const Peer& matcher) const override { return matcher.offered >= capped_since_; }
-  bool OnMessage(Time now, Peer& matcher, const wire::Message& message) override {
+  void OnMessage(Time now, Peer& matcher, const wire::Message& message) override {
     if (message.beat().has_deposit()) {
       spender_.OnDeposit(now, message.beat().deposit());
       if (show_at_ != kNever) show_at_ = std::max(now, spender_.moves_at());
@@ -58,10 +58,9 @@ class Sublease final : public Allowance {
     }
     if (message.has_beat() && matcher.hello.name() == spender_.matcher()) Heed(now, message.beat());
     if (message.has_sublease() && Take(now, matcher, message.sublease())) scheduler_.Advance(now);
-    return false;
   }
-  void OnWork(Time now, const Peer& matcher, const wire::Work& work, Time /*sent_at*/) override {
-    if (work.has_sublease()) Take(now, matcher, work.sublease());
+  void OnSublease(Time now, const Peer& matcher, const wire::Sublease& lease) override {
+    Take(now, matcher, lease);
   }
   void FillBeat(Time now, const Peer& matcher, wire::Beat& beat) override;
   void AskForLonger(Time now) override {

@@ -10,3 +10,4 @@ target_link_libraries(tariff-bench PRIVATE tariff_control tariff_frame tariff_ga
 add_subdirectory(forwarding)
 add_subdirectory(store)
 add_subdirectory(bare_host)
+add_subdirectory(host_role)

@@ -93,7 +93,8 @@ BENCHMARK(Route);
 // What a matcher does to count a request as demand.
 void RecordDemand(benchmark::State& state) {
   PaperFleet fleet = UnevenFleet(1);
-  const std::vector<wire::Work> requests = SomeWork(fleet);
+  std::vector<frame::Work> requests;
+  for (const wire::Work& work : SomeWork(fleet)) requests.push_back(AsFrame(work));
   DemandRecorder recorder;
   recorder.Adopt(fleet.snapshot());
   size_t next = 0;

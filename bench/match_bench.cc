@@ -4,6 +4,7 @@
 #include "fennel/value_model.h"
 #include "lab/layout.h"
 #include "lab/traffic.h"
+#include "tariff/economy/message_estimate.h"
 #include "tariff/gateway/estimator.h"
 #include "tariff/matcher/market.h"
 #include "tariff/policy/succession.h"
@@ -62,7 +63,8 @@ void EstimateAndMatch(benchmark::State& state) {
     wire::Work& work = works[next++ % works.size()];
     work.clear_item_cost_us();
     benchmark::DoNotOptimize(estimator.Estimate(work));
-    if (const std::optional<Match> match = market->Choose(now, pools, product, work, FromMillis(175))) {
+    if (const std::optional<Match> match =
+            market->Choose(now, pools, product, {.bid = BidOf(work)}, FromMillis(175))) {
       pools[match->pool].hosts[match->host].Charge(now, match->cost, match->baseline_cost);
     }
   }

@@ -25,7 +25,7 @@ class Demand : public testing::Test {
   wire::Demand Record(std::span<const wire::Work> requests) const {
     DemandRecorder recorder;
     recorder.Adopt(fleet_.snapshot());
-    for (const wire::Work& work : requests) recorder.Add(fleet_.pipeline(), work);
+    for (const wire::Work& work : requests) recorder.Add(fleet_.pipeline(), AsFrame(work));
     wire::CellReport report;
     recorder.Flush(PaperFleet::kStep, report);
     return report.products(0).demand();
@@ -87,7 +87,8 @@ TEST_F(Demand, AJumpIsToldFromNoise) {
   DemandRecorder recorder;
   recorder.Adopt(fleet_.snapshot());
   const auto add = [&](int count) {
-    for (const wire::Work& work : std::span(requests_).first(count)) recorder.Add(fleet_.pipeline(), work);
+    for (const wire::Work& work : std::span(requests_).first(count))
+      recorder.Add(fleet_.pipeline(), AsFrame(work));
   };
   wire::CellReport report;
   add(500);

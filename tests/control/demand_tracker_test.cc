@@ -32,7 +32,7 @@ class Tracker : public testing::Test {
     DemandRecorder recorder;
     recorder.Adopt(fleet_.snapshot());
     work_.set_segment((age_ << 14) + 1 + index);
-    for (int request = 0; request < requests; ++request) recorder.Add(fleet_.pipeline(), work_);
+    for (int request = 0; request < requests; ++request) recorder.Add(fleet_.pipeline(), AsFrame(work_));
     wire::CellReport report;
     report.set_matcher(region + std::to_string(seat));
     report.set_region(region);

@@ -12,6 +12,7 @@
 #include "lab/layout.h"
 #include "lab/traffic.h"
 #include "tariff/control/planner.h"
+#include "tariff/frame/messages.h"
 #include "tariff/gateway/estimator.h"
 #include "tariff/policy/demand_recorder.h"
 #include "tariff/policy/planned_routes.h"
@@ -32,6 +33,13 @@ inline void AddRun(DemandKey first, std::initializer_list<uint32_t> shares, wire
   if (plan.products().empty()) plan.add_products()->set_product(static_cast<uint64_t>(IdOfProduct("")));
   plan.mutable_products(0)->add_keys(first.bits);
   plan.mutable_products(0)->mutable_shares()->Add(shares.begin(), shares.end());
+}
+
+inline frame::Work AsFrame(const wire::Work& work) {
+  std::string scratch;
+  frame::Work view = frame::WorkOf(work, scratch);
+  view.request = {};
+  return view;
 }
 
 // A planner with real traffic, routers and recorders, and no hosts or network. Matchers report twice a second
@@ -122,7 +130,7 @@ class PaperFleet {
       RegionRouter& router = *routers_[region][random_.Next() % routers_[region].size()];
       const int to = router.Route(Time(next->due), work, ~RegionSet{0}, 0);
       ++flows_.back()[region][to];
-      recorders[to].Add(*snapshot_->pipelines().all().front(), work);
+      recorders[to].Add(*snapshot_->pipelines().all().front(), AsFrame(work));
       observer(work);
     }
   }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/strings/str_cat.h"
+#include "control/paper_fleet.h"
 #include "fennel/value_model.h"
 #include "lab/layout.h"
 #include "lab/traffic.h"
@@ -210,7 +211,8 @@ class PaperPlatform {
           work.set_entry_region(entry);
           const int to = regions_[entry].router->Route(now_ + FromSeconds(second), work, ~RegionSet{0}, 0);
           const Pool& pool = *wheels[to].lower_bound(wheels[to].rbegin()->first * random_.Uniform())->second;
-          regions_[to].matchers[pool.matchers[random_.Next() % pool.matchers.size()]].Add(pipeline, work);
+          regions_[to].matchers[pool.matchers[random_.Next() % pool.matchers.size()]].Add(pipeline,
+                                                                                          AsFrame(work));
         }
       }
     }

@@ -16,7 +16,7 @@ TEST(LoggedDecisions, AnOverloadedFleetLogsOneFirstAttemptOfEachRequest) {
   options.parts.matcher = [&](MatcherConfig config, Network& network) {
     config.on_decision = [&](const auto& decision) {
       const std::lock_guard lock(mutex);
-      first_attempts[decision.work.key()] += decision.work.retry() ? 0 : 1;
+      first_attempts[decision.work.attempt.key] += decision.work.attempt.retry ? 0 : 1;
       refusals += decision.refusal ? 1 : 0;
     };
     return MakeMatcher(std::move(config), network);

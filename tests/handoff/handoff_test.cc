@@ -116,7 +116,8 @@ TEST(Handoffs, AreExplainedAndMeasuredAcrossBothHosts) {
     EXPECT_EQ(answer.first_stages(), 1U);
     float bought = 0;
     for (const auto& step : answer.explanation().steps()) bought += step.bought() ? step.worth() : 0;
-    const float worth = decision.work.value() * decision.work.gain(fennel::FindDepth("800_large").value());
+    const float worth =
+        decision.work.bid.value * decision.work.bid.gain[fennel::FindDepth("800_large").value()];
     EXPECT_NEAR(bought, worth, worth * 1e-3);
     EXPECT_GT(answer.measured().item_cost_us(fennel::kLight), 0);
     EXPECT_GT(answer.measured().item_cost_us(fennel::kLarge), 0);

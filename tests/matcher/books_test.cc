@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "policy/sample_policy.h"
 #include "tariff/economy/estimate.h"
 
@@ -13,22 +15,23 @@ class MatchersBooks : public testing::Test {
  protected:
   MatchersBooks() { books_.Adopt(snapshot_, 0); }
 
-  Order Take(Duration at, float gain, bool blind, uint64_t model = 0) {
-    Order order;
-    wire::Work& work = *order.message.mutable_work();
-    MakeBlind(snapshot_->pipelines().first().catalog(), work);
-    work.set_gain(1, gain);
-    work.set_blind(blind);
-    work.mutable_study()->set_model(model);
+  Order& Take(Duration at, float gain, bool blind, uint64_t model = 0) {
+    Order& order = orders_.emplace_back();
+    frame::Work& work = order.work;
+    MakeBlind(snapshot_->pipelines().first().catalog(), work.bid);
+    work.bid.gain[1] = gain;
+    work.bid.blind = blind;
+    work.bid.study.Edit().set_model(model);
     books_.OnOrder(Time(at), order);
     return order;
   }
   float GainOf(Duration at, float gain, bool blind, uint64_t model = 0) {
-    return Take(at, gain, blind, model).message.work().gain(1);
+    return Take(at, gain, blind, model).work.bid.gain[1];
   }
 
   SnapshotPtr snapshot_ = SampleSnapshot();
   MatcherConfig config_;
+  std::deque<Order> orders_;
   std::unique_ptr<Market> market_ = MakePricedMarket();
   Books books_{config_, *market_};
 };
@@ -58,10 +61,10 @@ TEST_F(MatchersBooks, ARejectionAfterAReportComesOffTheNext) {
     books_.Flush(std::chrono::seconds(1), report);
     return report.demand().requests().at(0);
   };
-  Order rejected = Take({}, 1, true);
+  Order& rejected = Take({}, 1, true);
   EXPECT_EQ(reported(), 1);
-  wire::Reply reply;
-  reply.set_lane_us(0);
+  frame::Reply reply;
+  reply.lane_time = Duration{};
   books_.OnRejection(rejected, reply);
   for (int request = 0; request < 3; ++request) Take({}, 1, true);
   EXPECT_EQ(reported(), 2);
@@ -69,10 +72,10 @@ TEST_F(MatchersBooks, ARejectionAfterAReportComesOffTheNext) {
 
 TEST_F(MatchersBooks, RejectionsAndFailuresCountForTheLaneTimeThatTheyTook) {
   const auto counted = [&](std::optional<uint32_t> lane_us) {
-    wire::Reply reply;
-    if (lane_us) reply.set_lane_us(*lane_us);
+    frame::Reply reply;
+    if (lane_us) reply.lane_time = Duration(*lane_us);
     for (int request = 0; request < 100; ++request) {
-      Order order = Take({}, 1, true);
+      Order& order = Take({}, 1, true);
       order.trade.match.baseline_cost = {4};
       order.reason = v1::Refusal::RANKER_FAILED;
       if (request % 2 == 0) {
@@ -86,8 +89,8 @@ TEST_F(MatchersBooks, RejectionsAndFailuresCountForTheLaneTimeThatTheyTook) {
     books_.Flush(std::chrono::seconds(1), report);
     return report.demand().requests().at(0);
   };
-  Order sound = Take({}, 1, true);
-  wire::Reply answer;
+  Order& sound = Take({}, 1, true);
+  frame::Reply answer{.outcome = {.answer = frame::Answer{}}};
   books_.OnAnswer({}, sound, answer);
   EXPECT_EQ(counted(0), 1);
   EXPECT_NEAR(counted(1000), 25, 1);
@@ -97,14 +100,14 @@ TEST_F(MatchersBooks, RejectionsAndFailuresCountForTheLaneTimeThatTheyTook) {
 
 TEST_F(MatchersBooks, ARequestThatWaitedStaysDemandHoweverItEnds) {
   const Time later(snapshot_->deadline() / 2);
-  Order answered = Take({}, 1, true);
-  wire::Reply reply;
+  Order& answered = Take({}, 1, true);
+  frame::Reply reply{.outcome = {.answer = frame::Answer{}}};
   books_.OnAnswer(later, answered, reply);
-  Order cancelled = Take({}, 1, true);
+  Order& cancelled = Take({}, 1, true);
   EXPECT_FALSE(books_.OnCancel(later, cancelled));
   for (const auto reason : {v1::Refusal::OVER_HARD_LIMIT, v1::Refusal::NO_TIME}) {
-    Order refused = Take({}, 1, true);
-    refused.message.mutable_work()->set_entry_time_left_us(snapshot_->deadline().count());
+    Order& refused = Take({}, 1, true);
+    refused.work.entry.time_left = snapshot_->deadline();
     refused.reason = reason;
     books_.OnUnanswered(later, refused);
   }
@@ -114,25 +117,25 @@ TEST_F(MatchersBooks, ARequestThatWaitedStaysDemandHoweverItEnds) {
 }
 
 TEST_F(MatchersBooks, AnExplanationMadeForTheLogStaysHereThoughTheDepthsHaveChanged) {
-  Order order = Take({}, 1, true);
-  wire::Work& work = *order.message.mutable_work();
-  work.mutable_study()->set_explained_for_log(true);
-  work.set_layout(work.layout() + 1);
-  wire::Reply reply;
-  reply.mutable_answer()->set_host("east/gen1/0");
-  reply.mutable_answer()->mutable_explanation()->set_cell_price(1);
+  Order& order = Take({}, 1, true);
+  frame::Work& work = order.work;
+  work.bid.study.Edit().set_explained_for_log(true);
+  ++work.bid.layout;
+  frame::Reply reply;
+  reply.outcome.answer.emplace().host = "east/gen1/0";
+  reply.outcome.answer->tail.Edit().mutable_explanation()->set_cell_price(1);
   books_.OnAnswer(Time{}, order, reply);
-  EXPECT_FALSE(reply.answer().has_explanation());
+  EXPECT_FALSE(reply.outcome.answer->tail->has_explanation());
 }
 
 TEST_F(MatchersBooks, AnExplanationMadeForAnotherCopysLogStaysHere) {
-  Order order = Take({}, 1, true);
-  order.message.mutable_work()->mutable_request()->clear_explain();
-  wire::Reply reply;
-  reply.mutable_answer()->set_host("east/gen1/0");
-  reply.mutable_answer()->mutable_explanation()->set_cell_price(1);
+  Order& order = Take({}, 1, true);
+  order.work.request.explain = false;
+  frame::Reply reply;
+  reply.outcome.answer.emplace().host = "east/gen1/0";
+  reply.outcome.answer->tail.Edit().mutable_explanation()->set_cell_price(1);
   books_.OnAnswer(Time{}, order, reply);
-  EXPECT_FALSE(reply.answer().has_explanation());
+  EXPECT_FALSE(reply.outcome.answer->tail->has_explanation());
 }
 
 }  // namespace

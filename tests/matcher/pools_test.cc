@@ -44,17 +44,17 @@ class MatchersPools : public testing::Test {
     return *pools_.WithLayout(snapshot_->pipelines().Named(name)->id());
   }
   std::optional<Match> Choose(std::string_view name, float value = 1) {
-    wire::Work work;
-    MakeBlind(Product(name).catalog(), work);
-    work.set_value(value);
-    work.set_gain(1, 1);
+    frame::Work work;
+    MakeBlind(Product(name).catalog(), work.bid);
+    work.bid.value = value;
+    work.bid.gain[1] = 1;
     return market_->Choose(now_, pools_.views(), Product(name), work, Product(name).pipeline->deadline());
   }
   void State(Pools::HostId host, std::string_view name, float pace, DepthSet failing = 0) {
-    wire::HostLoad load;
-    load.set_layout(Product(name).pipeline->id());
-    load.mutable_pace()->Resize(2, pace);
-    load.set_failing_depths(failing);
+    frame::HostLoad load;
+    load.layout = Product(name).pipeline->id();
+    load.pace.assign(2, pace);
+    load.failing_depths = failing;
     pools_.OnLoad(now_, host, load, 0);
   }
 
@@ -69,8 +69,8 @@ class MatchersPools : public testing::Test {
 TEST_F(MatchersPools, SpreadAFloodOfRequestsThatTakeNextToNoLaneTime) {
   const std::vector hosts = {Join({}), Join({}), Join({})};
   for (const Pools::HostId host : hosts) pools_.View(host).rate = pools_.View(host).lanes = 1e6;
-  wire::Work work;
-  MakeBlind(Product("").catalog(), work);
+  frame::Work work;
+  MakeBlind(Product("").catalog(), work.bid);
   Packer packer;
   std::vector<size_t> unread(hosts.size());
   for (int request = 1; request <= 900; ++request) {
@@ -107,10 +107,10 @@ TEST_F(MatchersPools, SendWorkOnlyWhereItsProductIsAndFollowAHostThatLoadsIt) {
 TEST_F(MatchersPools, TakeAHostForSlowThatPutsItsSlownessDownToTheFixedPart) {
   const std::vector hosts = {Join({}), Join({}), Join({})};
   for (const Pools::HostId host : hosts) {
-    wire::HostLoad load;
-    load.set_layout(Product("default").pipeline->id());
-    load.mutable_pace()->Resize(2, 1);
-    load.set_baseline_call_ms(host == hosts.back() ? 60 : 4);
+    frame::HostLoad load;
+    load.layout = Product("default").pipeline->id();
+    load.pace.assign(2, 1);
+    load.baseline_call_ms = host == hosts.back() ? 60 : 4;
     pools_.OnLoad(now_, host, load, 0);
   }
   pools_.Survey(now_);

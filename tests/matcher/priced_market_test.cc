@@ -24,8 +24,8 @@ TEST(PricedMarket, KeepsWorkOffAHostWhileItsPlanIsTight) {
                                   .floor = {}}};
   pools[0].hosts[0].free_at = pools[0].hosts[0].tight_until = now + FromMillis(5);
   pools[0].hosts[1].free_at = now + FromMillis(20);
-  wire::Work work;
-  MakeBlind(snapshot->pipelines().first().catalog(), work);
+  frame::Work work;
+  MakeBlind(snapshot->pipelines().first().catalog(), work.bid);
 
   const std::unique_ptr<Market> market = MakePricedMarket();
   market->Adopt(now, snapshot, pools, {&product, 1});
@@ -59,12 +59,12 @@ TEST(PricedMarket, TakesARequestThatHostsHandBackForNoMoreDemand) {
     const std::unique_ptr<Market> market = MakePricedMarket();
     market->Adopt({}, snapshot, pools, {&product, 1});
     for (int request = 0; request < 1000; ++request) {
-      wire::Work work;
-      MakeBlind(snapshot->pipelines().first().catalog(), work);
-      work.set_value(static_cast<float>(1 + request % 17));
+      frame::Work work;
+      MakeBlind(snapshot->pipelines().first().catalog(), work.bid);
+      work.bid.value = static_cast<float>(1 + request % 17);
       for (int tried = 0; tried < tries; ++tried) {
         market->Choose(Time() + FromMillis(20) * request, pools, product, work, FromMillis(170));
-        work.set_horizon(1);
+        work.terms.horizon = 1;
       }
     }
     return market->PriceOf(0).amount;
@@ -86,10 +86,10 @@ TEST(PricedMarket, FindsTheHostThatHasADepthThoughEveryHostLacksSome) {
   const std::unique_ptr<Market> market = MakePricedMarket();
   market->Adopt(now, snapshot, pools, {&product, 1});
   for (const int wanted : {1, 2}) {
-    wire::Work work;
-    MakeBlind(snapshot->pipelines().first().catalog(), work);
-    work.set_value(1);
-    work.set_gain(wanted, 10);
+    frame::Work work;
+    MakeBlind(snapshot->pipelines().first().catalog(), work.bid);
+    work.bid.value = 1;
+    work.bid.gain[wanted] = 10;
     EXPECT_EQ(market->Choose(now, pools, product, work, FromMillis(100)).value_or(Match{}).depth, wanted);
   }
 }
@@ -106,11 +106,11 @@ TEST(PricedMarket, SaysWhenTheChosenHostLacksTheDepthThatIsWorthMost) {
   market->Adopt({}, snapshot, pools, {&product, 1});
   product.stocks[0].depths = 0b011;
   for (const int best : {1, 2}) {
-    wire::Work work;
-    MakeBlind(snapshot->pipelines().first().catalog(), work);
-    work.mutable_request()->set_explain(true);
-    work.set_value(1);
-    work.set_gain(best, 10);
+    frame::Work work;
+    MakeBlind(snapshot->pipelines().first().catalog(), work.bid);
+    work.request.explain = true;
+    work.bid.value = 1;
+    work.bid.gain[best] = 10;
     EXPECT_EQ(market->Choose({}, pools, product, work, FromMillis(100)).value_or(Match{}).lacks_the_best,
               best == 2);
   }

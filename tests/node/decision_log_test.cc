@@ -17,18 +17,17 @@ TEST(DecisionLog, KeepsTheNewestAsJsonWithinItsBound) {
   constexpr size_t kBound = 20'000;
   const fs::path folder = testing::TempDir() + "tariff-decisions-" + std::to_string(getpid());
   const Catalog catalog(LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value());
-  wire::Work work;
-  work.mutable_request()->set_surface("a \"{}\"\nb");
+  frame::Work work;
+  work.request.surface = "a \"{}\"\nb";
   v1::Answer answer;
   answer.mutable_measured()->set_baseline_quality(0.5);
   answer.mutable_explanation()->set_stop(v1::Explanation::PRICE);
   answer.mutable_explanation()->add_steps()->set_depth("400_none");
-  work.set_retry(true);
-  work.add_gain(0);
-  work.add_gain(0.25);
+  work.attempt.retry = true;
+  work.bid.gain = {0, 0.25};
   auto log = DecisionLog::Open(folder / "d.jsonl", kBound).value();
   for (int id = 1; id <= 1000; ++id) {
-    work.mutable_request()->set_request_id(id);
+    work.request.request_id = id;
     log->Write({catalog, work, answer});
   }
   log.reset();
@@ -39,7 +38,7 @@ TEST(DecisionLog, KeepsTheNewestAsJsonWithinItsBound) {
   std::ifstream file(folder / "d.jsonl");
   for (std::string line; std::getline(file, line);) last = nlohmann::json::parse(line);
   EXPECT_EQ(last["request_id"], 1000);
-  EXPECT_EQ(last["surface"], work.request().surface());
+  EXPECT_EQ(last["surface"], work.request.surface);
   EXPECT_EQ(last["estimated_gain"]["400_none"], 0.25);
   EXPECT_EQ(last["baseline_quality"], 0.5);
   EXPECT_EQ(last["retry"], true);
@@ -54,7 +53,7 @@ TEST(DecisionLog, GoesOnUnderItsNameAfterItsFileIsDeleted) {
   const Catalog catalog(LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value());
   auto log = DecisionLog::Open(file, 1 << 20).value();
   fs::remove(file);
-  log->Write({catalog, wire::Work(), v1::Answer()});
+  log->Write({catalog, frame::Work(), v1::Answer()});
   log.reset();
   EXPECT_TRUE(fs::exists(file) && fs::file_size(file) > 0);
   fs::remove(file);

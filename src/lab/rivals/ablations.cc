@@ -9,7 +9,7 @@ class Unmatched final : public OverPriced {
   explicit Unmatched(uint64_t seed) : random_(seed) {}
 
   std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
-                              const wire::Work& work, Duration time_left) override {
+                              const frame::Work& work, Duration time_left) override {
     float total = 0;
     int drawn = 0;
     for (const Stock& stock : product.stocks) {
@@ -37,7 +37,7 @@ class Unmatched final : public OverPriced {
 class Binding final : public OverPriced {
  public:
   std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
-                              const wire::Work& work, Duration time_left) override {
+                              const frame::Work& work, Duration time_left) override {
     std::optional<Match> match = priced().Choose(now, pools, product, work, time_left);
     if (match) match->fixed = true;
     return match;

@@ -55,7 +55,7 @@ class Brownout final : public TwoChoices {
     latencies_.clear();
   }
 
-  int DepthFor(int /*pool*/, const wire::Work& /*work*/, const DepthCosts& /*costs*/,
+  int DepthFor(int /*pool*/, const frame::Work& /*work*/, const DepthCosts& /*costs*/,
                DepthSet allowed) override {
     int depth = kBaseline;
     double left = *dial_ms_;

@@ -71,8 +71,8 @@ class Dcaf final : public TwoChoices {
     return total / static_cast<double>(logs().size());
   }
 
-  int DepthFor(int /*pool*/, const wire::Work& work, const DepthCosts& costs, DepthSet allowed) override {
-    return BestDepth(GainsOf(work), work.value(), Believed(costs), allowed, price_, Cap());
+  int DepthFor(int /*pool*/, const frame::Work& work, const DepthCosts& costs, DepthSet allowed) override {
+    return BestDepth(GainsOf(work), work.bid.value, Believed(costs), allowed, price_, Cap());
   }
 
   double utilisation_;

@@ -45,7 +45,8 @@ class Fixed final : public TwoChoices {
     return throughput > requests_per_ms() ? worth / throughput : 0;
   }
 
-  int DepthFor(int pool, const wire::Work& /*work*/, const DepthCosts& /*costs*/, DepthSet allowed) override {
+  int DepthFor(int pool, const frame::Work& /*work*/, const DepthCosts& /*costs*/,
+               DepthSet allowed) override {
     return Has(allowed, depths_[pool]) ? depths_[pool] : kBaseline;
   }
 

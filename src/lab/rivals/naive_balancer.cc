@@ -31,9 +31,7 @@ class Balancer final : public NaiveRole {
     std::erase_if(forwarded_, [&](const auto& entry) { return entry.second.host == peer.link; });
   }
 
-  void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override {
-    if (message.has_work()) return Forward(peer, std::move(message));
-    if (message.has_reply()) return Return(std::move(message));
+  void OnPeerMessage(Time now, Peer& peer, wire::Message&& /*message*/) override {
     if (peer.Is(wire::Hello::HOST)) {
       const uint64_t bought_us = peer.beat.host().spent_us();
       bought_us_ += bought_us - std::exchange(hosts_[peer.link].bought_us, bought_us).value_or(bought_us);
@@ -43,7 +41,7 @@ class Balancer final : public NaiveRole {
     }
   }
 
-  void Forward(const Peer& gateway, wire::Message&& message) {
+  void OnPeerWork(Time /*now*/, Peer& gateway, frame::Work& work) override {
     const Peer* best = nullptr;
     const auto load = [this](const Peer* host) {
       return (hosts_[host->link].open + 0.5) / host->hello.lanes();
@@ -55,17 +53,17 @@ class Balancer final : public NaiveRole {
     }
     if (best == nullptr) return;
     ++hosts_[best->link].open;
-    forwarded_[++sent_] = {gateway.link, message.work().id(), best->link};
-    message.mutable_work()->set_id(sent_);
-    Send(*best, std::move(message));
+    forwarded_[++sent_] = {gateway.link, work.attempt.id, best->link};
+    work.attempt.id = sent_;
+    network().SendFrame(best->link, &work);
   }
 
-  void Return(wire::Message&& message) {
-    const auto entry = forwarded_.extract(message.reply().id());
+  void OnPeerReply(Time /*now*/, Peer& /*host*/, frame::Reply& reply) override {
+    const auto entry = forwarded_.extract(reply.id);
     if (!entry) return;
     --hosts_[entry.mapped().host].open;
-    message.mutable_reply()->set_id(entry.mapped().id);
-    network().Send(entry.mapped().gateway, std::move(message));
+    reply.id = entry.mapped().id;
+    network().SendFrame(entry.mapped().gateway, &reply);
   }
 
   bool Feeds(const Peer& peer) const {

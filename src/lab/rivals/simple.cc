@@ -21,7 +21,7 @@ class Simple final : public Market {
   }
 
   std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
-                              const wire::Work& work, Duration time_left) override {
+                              const frame::Work& work, Duration time_left) override {
     std::optional<Match> best;
     Worth most;
     for (const Stock& stock : product.stocks) {
@@ -38,8 +38,8 @@ class Simple final : public Market {
       const Price price =
           PriceOf(pool) * std::exp(static_cast<float>(settings_.slope) * Excess(host.BacklogMs(now)));
       const Compute room{(Millis(time_left) - host.BacklogMs(now)) * host.rate};
-      const int depth = BestDepth(GainsOf(work), work.value(), costs, stock.DepthsOn(chosen), price, room);
-      const Worth surplus = Worth{work.value() * work.gain(depth)} - price * costs[depth];
+      const int depth = BestDepth(GainsOf(work), work.bid.value, costs, stock.DepthsOn(chosen), price, room);
+      const Worth surplus = Worth{work.bid.value * work.bid.gain[depth]} - price * costs[depth];
       if (best && surplus <= most) continue;
       most = surplus;
       best = Match{pool, chosen, depth, costs[depth], costs[kBaseline], PriceOf(pool), true};
@@ -54,18 +54,17 @@ class Simple final : public Market {
     return backlog_ms / Millis(deadline_) - static_cast<float>(settings_.backlog);
   }
 
-  void Seed(const wire::Work& work, const DepthCosts& costs) {
-    for (int depth = 1; depth < work.gain_size(); ++depth)
-      scale_ = std::max(scale_, Worth{work.value() * work.gain(depth)} / costs[depth]);
+  void Seed(const frame::Work& work, const DepthCosts& costs) {
+    for (int depth = 1; depth < std::ssize(work.bid.gain); ++depth)
+      scale_ = std::max(scale_, Worth{work.bid.value * work.bid.gain[depth]} / costs[depth]);
   }
 
   // Rendezvous hashing, so a host that comes or goes moves only its own users.
-  int Hashed(Time now, const PoolView& pool, const wire::Work& work, Compute baseline, Duration time_left,
+  int Hashed(Time now, const PoolView& pool, const frame::Work& work, Compute baseline, Duration time_left,
              int least_busy) const {
     const auto weight = [&](int h) {
-      return pool.hosts[h].usable
-                 ? Random::Mix(Random::Mix(work.request().user_id()) + pool.hosts[h].identity)
-                 : 0;
+      return pool.hosts[h].usable ? Random::Mix(Random::Mix(work.request.user_id) + pool.hosts[h].identity)
+                                  : 0;
     };
     int own = 0;
     for (int h = 1; h < std::ssize(pool.hosts); ++h) own = weight(h) > weight(own) ? h : own;

@@ -71,7 +71,7 @@ class WhollyStaleRouter final : public RegionRouter {
 class StaleMarket final : public OverPriced {
  public:
   std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
-                              const wire::Work& work, Duration time_left) override {
+                              const frame::Work& work, Duration time_left) override {
     std::optional<Match> match = priced().Choose(now, pools, product, work, time_left);
     if (now - prices_.put_at() >= kSamplePeriod) {
       std::vector<Price> prices(pools.size());

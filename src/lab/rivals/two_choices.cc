@@ -14,7 +14,7 @@ constexpr int kDrawsPerPool = 16;
 
 }  // namespace
 
-DepthCosts CostsOf(const Catalog& catalog, const wire::Work& work, const Stock& stock, float speed) {
+DepthCosts CostsOf(const Catalog& catalog, const frame::Work& work, const Stock& stock, float speed) {
   DepthCosts costs;
   stock.Costs(catalog, work, costs);
   for (Compute& cost : costs) cost = cost / speed;
@@ -50,9 +50,9 @@ void TwoChoices::Adopt(Time /*now*/, const SnapshotPtr& snapshot, std::span<cons
 }
 
 std::optional<Match> TwoChoices::Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                        const wire::Work& work, Duration time_left) {
+                                        const frame::Work& work, Duration time_left) {
   if (now - measured_at_ >= kControlPeriod) Measure(now, pools);
-  arrivals_ += work.retry() ? 0 : 1;
+  arrivals_ += work.attempt.retry ? 0 : 1;
   const std::optional<Place> place = Pick(now, pools, product, work, time_left);
   if (!place) return std::nullopt;
   const PoolView& pool = pools[place->pool];
@@ -101,7 +101,7 @@ std::optional<TwoChoices::Place> TwoChoices::Draw(std::span<const PoolView> pool
 }
 
 std::optional<TwoChoices::Place> TwoChoices::Pick(Time now, std::span<const PoolView> pools,
-                                                  const ProductView& product, const wire::Work& work,
+                                                  const ProductView& product, const frame::Work& work,
                                                   Duration time_left) {
   std::optional<Place> best;
   float least_backlog = 0;
@@ -125,9 +125,9 @@ std::optional<TwoChoices::Place> TwoChoices::Pick(Time now, std::span<const Pool
   return best;
 }
 
-void TwoChoices::Log(const ProductView& product, const wire::Work& work, int pool) {
+void TwoChoices::Log(const ProductView& product, const frame::Work& work, int pool) {
   if (recent_.size() == kLogSize) recent_.pop_front();
-  recent_.push_back({work.value(), {work.gain().begin(), work.gain().end()}, pool, {}});
+  recent_.push_back({work.bid.value, {work.bid.gain.begin(), work.bid.gain.end()}, pool, {}});
   // A pool that cannot serve it has no capacity, so any cost does for that.
   recent_.back().costs.assign(capacity_.size(), CostsOf(product.catalog(), work, *product.On(pool)));
   for (const Stock& stock : product.stocks)

@@ -12,11 +12,9 @@ namespace tariff::lab::rivals {
 using DepthCosts = std::array<Compute, kMaxDepths>;
 
 // Each depth's lane time on one of the pool's hosts.
-DepthCosts CostsOf(const Catalog& catalog, const wire::Work& work, const Stock& stock, float speed = 1);
+DepthCosts CostsOf(const Catalog& catalog, const frame::Work& work, const Stock& stock, float speed = 1);
 
-inline std::span<const float> GainsOf(const wire::Work& work) {
-  return {work.gain().data(), static_cast<size_t>(work.gain_size())};
-}
+inline std::span<const float> GainsOf(const frame::Work& work) { return work.bid.gain; }
 
 // The allowed depth with the most worth minus priced cost, among the baseline and those within `cap`.
 int BestDepth(std::span<const float> gain, float value, const DepthCosts& costs, DepthSet allowed,
@@ -29,7 +27,7 @@ class TwoChoices : public Market {
   void Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools,
              std::span<const ProductView> /*products*/) final;
   std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
-                              const wire::Work& work, Duration time_left) final;
+                              const frame::Work& work, Duration time_left) final;
   Price PriceOf(int /*pool*/) const override { return {}; }
 
  protected:
@@ -50,7 +48,7 @@ class TwoChoices : public Market {
   virtual void Tune() = 0;
   // Twice a second, while requests come.
   virtual void Control() {}
-  virtual int DepthFor(int pool, const wire::Work& work, const DepthCosts& costs, DepthSet allowed) = 0;
+  virtual int DepthFor(int pool, const frame::Work& work, const DepthCosts& costs, DepthSet allowed) = 0;
 
   const Snapshot& state() const { return *snapshot_; }
   // As of the last tuning.
@@ -70,8 +68,8 @@ class TwoChoices : public Market {
   void Measure(Time now, std::span<const PoolView> pools);
   std::optional<Place> Draw(std::span<const PoolView> pools);
   std::optional<Place> Pick(Time now, std::span<const PoolView> pools, const ProductView& product,
-                            const wire::Work& work, Duration time_left);
-  void Log(const ProductView& product, const wire::Work& work, int pool);
+                            const frame::Work& work, Duration time_left);
+  void Log(const ProductView& product, const frame::Work& work, int pool);
 
   Random random_;
   SnapshotPtr snapshot_;

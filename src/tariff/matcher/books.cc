@@ -4,17 +4,18 @@
 
 #include "tariff/economy/depth_names.h"
 #include "tariff/economy/estimate.h"
+#include "tariff/frame/public_api.h"
 
 namespace tariff {
 namespace {
 
 // The host may have a newer version, which numbers the depths otherwise.
-std::optional<int> DepthOf(const Pipeline& pipeline, const wire::Work& work, const wire::Reply& reply) {
-  const Catalog& catalog = pipeline.SeenBy(work.study().candidate());
-  const std::string& name = reply.answer().depth();
-  if (work.study().candidate()) return catalog.FindDepth(CandidatesName(&pipeline, name));
-  const bool alike = reply.depth() < catalog.depths().size() && catalog.depths()[reply.depth()].name == name;
-  return alike ? static_cast<int>(reply.depth()) : catalog.FindDepth(name);
+std::optional<int> DepthOf(const Pipeline& pipeline, const frame::Work& work, const frame::Reply& reply) {
+  const Catalog& catalog = pipeline.SeenBy(work.bid.study->candidate());
+  const std::string_view name = reply.outcome.answer->depth;
+  if (work.bid.study->candidate()) return catalog.FindDepth(CandidatesName(&pipeline, std::string(name)));
+  const bool alike = reply.depth < catalog.depths().size() && catalog.depths()[reply.depth].name == name;
+  return alike ? static_cast<int>(reply.depth) : catalog.FindDepth(name);
 }
 
 float InBaselines(const Order& order, Duration lane_time) {
@@ -45,13 +46,11 @@ void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> region) {
   });
 }
 
-bool Books::Brief(const Order& order) const {
-  return Duration(order.message.work().entry_time_left_us()) < rhythm().patience;
-}
+bool Books::Brief(const Order& order) const { return order.work.entry.time_left < rhythm().patience; }
 
 bool Books::Hopeless(Time now, const Catalog& catalog, const Order& order, std::span<const PoolView> pools,
                      std::span<const Stock> stocks) const {
-  const wire::Work& work = order.message.work();
+  const frame::Work& work = order.work;
   if (stocks.empty()) return false;
   std::array<Compute, kMaxDepths> costs{};
   return std::ranges::none_of(stocks, [&](const Stock& stock) {
@@ -64,45 +63,45 @@ bool Books::Hopeless(Time now, const Catalog& catalog, const Order& order, std::
 }
 
 void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools, std::span<const Stock> stocks) {
-  wire::Work& work = *order.message.mutable_work();
-  order.product = IdOfProduct(work.request().product());
+  frame::Work& work = order.work;
+  order.product = IdOfProduct(work.request.product);
   Account* account = accounts_.Find(order.product);
   if (account == nullptr) return;
   const Catalog& catalog = account->pipeline->catalog();
-  Conform(catalog, work);
+  Conform(catalog, work.bid, work.terms.fixed_depth);
   if (!catalog.states_quality()) KeepToOneUnit(now, *account, work);
   if (config_.on_decision && sampling_.Next() < snapshot_->policy().sample_share()) {
-    wire::Study& study = *work.mutable_study();
+    wire::Study& study = work.bid.study.Edit();
     study.set_logged(true);
     study.set_measure(true);
-    study.set_explained_for_log(!work.request().explain());
-    work.mutable_request()->set_explain(true);
+    study.set_explained_for_log(!work.request.explain);
+    work.request.explain = true;
   }
-  order.layout = work.layout();
-  order.logged = work.study().logged();
+  order.layout = work.bid.layout;
+  order.logged = work.bid.study->logged();
   if (!Hopeless(now, catalog, order, pools, stocks)) {
     needs_.OnRequest(now, *account->pipeline, work);
     order.needed_at = now;
   }
-  if ((order.needed_at || !Brief(order)) && !work.retry()) {
+  if ((order.needed_at || !Brief(order)) && !work.attempt.retry) {
     demand_.Add(*account->pipeline, work);
     order.page = page_;
   }
-  if (work.turnout() && !work.retry() && region_ && std::cmp_equal(work.entry_region(), *region_)) {
+  if (work.entry.turnout && !work.attempt.retry && region_ && std::cmp_equal(work.entry.region, *region_)) {
     turnout_.Add(now);
   }
 }
 
-void Books::KeepToOneUnit(Time now, Account& account, wire::Work& work) {
-  const wire::Study& study = work.study();
+void Books::KeepToOneUnit(Time now, Account& account, frame::Work& work) {
+  const wire::Study& study = *work.bid.study;
   if (study.holdout() || study.has_explored_depth()) return;
   account.real_gains.Update(now, account.pipeline->catalog());
-  if (!work.blind() || study.model() != 0) {
-    if (!study.partial()) account.real_gains.Add(work.gain(), ~DepthSet{0});
+  if (!work.bid.blind || study.model() != 0) {
+    if (!study.partial()) account.real_gains.Add(work.bid.gain, ~DepthSet{0});
     return;
   }
-  std::ranges::copy(account.real_gains.Mean(), work.mutable_gain()->begin());
-  KeepToArm(*account.pipeline, work);
+  std::ranges::copy(account.real_gains.Mean(), work.bid.gain.begin());
+  KeepToArm(*account.pipeline, work.bid);
 }
 
 // The host knows neither the pin nor the shares.
@@ -110,64 +109,64 @@ v1::Explanation::Stop Books::WhyOnlyTheBaseline(const Order& order) const {
   const PipelinePtr& pipeline = snapshot_->pipelines().WithId(order.product);
   if (pipeline && pipeline->pinned_depth() == kBaseline) return v1::Explanation::PINNED;
   if (order.over_share) return v1::Explanation::SHARE;
-  return order.message.work().baseline_only() ? v1::Explanation::PRESSURE : v1::Explanation::DEADLINE;
+  return order.work.entry.baseline_only ? v1::Explanation::PRESSURE : v1::Explanation::DEADLINE;
 }
 
-void Books::Explain(Time now, const Order& order, v1::Answer& answer) const {
-  const wire::Work& work = order.message.work();
-  v1::Explanation& explanation = *answer.mutable_explanation();
+void Books::Explain(Time now, const Order& order, frame::Answer& answer) const {
+  const frame::Work& work = order.work;
+  v1::Explanation& explanation = *answer.tail.Edit().mutable_explanation();
   explanation.set_matcher_ms(Millis(now - order.started));
   explanation.set_earlier_ms(Millis(order.matched_at - order.started));
-  if (work.has_fixed_depth() && work.fixed_depth() == kBaseline)
-    explanation.set_stop(WhyOnlyTheBaseline(order));
+  if (work.terms.fixed_depth == kBaseline) explanation.set_stop(WhyOnlyTheBaseline(order));
   if (order.trade.match.lacks_the_best && explanation.stop() == v1::Explanation::DEEPEST)
     explanation.set_stop(v1::Explanation::PLACEMENT);
   if (!region_) return;
-  const std::string& name = answer.host();
-  const std::string_view hardware =
-      std::string_view(name).substr(name.find('/') + 1, name.rfind('/') - name.find('/') - 1);
+  const std::string_view name = answer.host;
+  const std::string_view hardware = name.substr(name.find('/') + 1, name.rfind('/') - name.find('/') - 1);
   const wire::Plan::Region& plan = snapshot_->plan().regions(*region_);
   explanation.set_cell(config_.cell.empty() ? config_.name : config_.cell);
   explanation.set_plan_price(
       static_cast<float>(plan.class_prices(snapshot_->FindClass(hardware).value_or(0))));
 }
 
-void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
-  v1::Answer& answer = *reply.mutable_answer();
-  const wire::Work& work = order.message.work();
+void Books::OnAnswer(Time now, Order& order, frame::Reply& reply) {
+  frame::Answer& answer = *reply.outcome.answer;
+  const frame::Work& work = order.work;
   Account* account = accounts_.Find(order.product);
   const Catalog* catalog = account != nullptr && account->pipeline->id() == order.layout
-                               ? &account->pipeline->SeenBy(work.study().candidate())
+                               ? &account->pipeline->SeenBy(work.bid.study->candidate())
                                : nullptr;
   if (order.trade.shadow_depth && catalog != nullptr)
-    answer.set_shadow_depth(catalog->depths()[*order.trade.shadow_depth].name);
-  if (answer.has_explanation()) Explain(now, order, answer);
+    answer.tail.Edit().set_shadow_depth(catalog->depths()[*order.trade.shadow_depth].name);
+  if (answer.tail && answer.tail->has_explanation()) Explain(now, order, answer);
   answered_at_ = now;
-  if (!reply.provisional()) ++answers_;
-  if (!reply.provisional() && account != nullptr) account->latencies.Add(now - order.started);
-  if (const auto depth = catalog != nullptr && !reply.provisional() ? DepthOf(*account->pipeline, work, reply)
-                                                                    : std::nullopt) {
+  if (!reply.provisional) ++answers_;
+  if (!reply.provisional && account != nullptr) account->latencies.Add(now - order.started);
+  if (const auto depth = catalog != nullptr && !reply.provisional ? DepthOf(*account->pipeline, work, reply)
+                                                                  : std::nullopt) {
     ++account->answers_by_depth[*depth];
-    account->worth += TrueWorth(work, *depth);
-    account->lane_time += Duration(reply.lane_us());
+    account->worth += TrueWorth(work.bid, *depth);
+    account->lane_time += reply.lane_time.value_or(Duration{});
     market_.OnAnswer(now, order.trade.match, *depth, now - order.matched_at);
     if (order.logged && config_.on_decision) {
-      std::optional<v1::Answer> renamed;
-      if (work.study().candidate()) UseCandidatesNames(account->pipeline.get(), renamed.emplace(answer));
-      config_.on_decision({account->pipeline->catalog(), work, renamed ? *renamed : answer});
+      v1::Answer logged;
+      frame::Fill(answer, logged);
+      if (work.bid.study->candidate()) UseCandidatesNames(account->pipeline.get(), logged);
+      config_.on_decision({account->pipeline->catalog(), work, logged});
     }
   }
   // The host may have joined this copy with one that another matcher logs.
-  if (answer.has_explanation() && (work.study().explained_for_log() || !work.request().explain()))
-    answer.clear_explanation();
+  if (answer.tail && answer.tail->has_explanation() &&
+      (work.bid.study->explained_for_log() || !work.request.explain))
+    answer.tail.Edit().clear_explanation();
 }
 
 void Books::TakeBackDemand(Order& order) {
   const uint64_t page = std::exchange(order.page, 0);
-  wire::Work& work = *order.message.mutable_work();
+  frame::Work& work = order.work;
   if (page == page_) {
     // As it was counted.
-    work.set_margin_us(order.margin.count());
+    work.attempt.margin = order.margin;
     demand_.TakeBack(*snapshot_->pipelines().WithId(order.product), work);
   } else if (page != 0) {
     demand_.Discount(order.product, work);
@@ -178,7 +177,7 @@ void Books::TakeOutOfPrices(Order& order) { market_.OnRejection(std::exchange(or
 
 void Books::TakeBackNeed(Order& order) {
   if (const std::optional<Time> counted = std::exchange(order.needed_at, std::nullopt))
-    needs_.TakeBack(*counted, order.product, order.message.work(), 1 - std::min(order.ran, 1.F));
+    needs_.TakeBack(*counted, order.product, order.work, 1 - std::min(order.ran, 1.F));
 }
 
 void Books::TakeBackUnrun(Order& order) {
@@ -189,13 +188,13 @@ void Books::TakeBackUnrun(Order& order) {
   ran_ -= 1;
 }
 
-void Books::OnRankerFailure(Order& order, const wire::Reply& reply) {
+void Books::OnRankerFailure(Order& order, const frame::Reply& reply) {
   // An older host does not say.
-  order.ran += reply.has_lane_us() ? InBaselines(order, Duration(reply.lane_us())) : 1;
+  order.ran += reply.lane_time ? InBaselines(order, *reply.lane_time) : 1;
   TakeOutOfPrices(order);
 }
 
-void Books::OnRejection(Order& order, const wire::Reply& reply) {
+void Books::OnRejection(Order& order, const frame::Reply& reply) {
   OnRankerFailure(order, reply);
   TakeBackUnrun(order);
 }
@@ -230,8 +229,8 @@ void Books::OnUnanswered(Time now, Order& order, std::span<const PoolView> pools
 
 void Books::OnRefusal(const Order& order, v1::Refusal::Reason reason) {
   ++refusals_;
-  const wire::Work& work = order.message.work();
-  if (!work.study().logged() || !config_.on_decision) return;
+  const frame::Work& work = order.work;
+  if (!work.bid.study->logged() || !config_.on_decision) return;
   if (const PipelinePtr& pipeline = snapshot_->pipelines().WithId(order.product))
     config_.on_decision({pipeline->catalog(), work, v1::Answer::default_instance(), reason});
 }

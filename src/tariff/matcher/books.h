@@ -29,16 +29,16 @@ class Books {
   void OnOrder(Time now, Order& order, std::span<const PoolView> pools = {},
                std::span<const Stock> stocks = {});
   // Also adds what the matcher knows to the answer.
-  void OnAnswer(Time now, Order& order, wire::Reply& reply);
+  void OnAnswer(Time now, Order& order, frame::Reply& reply);
   void OnRefusal(const Order& order, v1::Refusal::Reason reason);
   // Returns whether it came so soon that little of its forecast was spent.
   bool OnCancel(Time now, Order& order);
   // On one host.
-  void OnRankerFailure(Order& order, const wire::Reply& reply);
+  void OnRankerFailure(Order& order, const frame::Reply& reply);
   // It has ended so, for its `reason`.
   void OnUnanswered(Time now, Order& order, std::span<const PoolView> pools = {});
   // Its host's ranker found it malformed.
-  void OnRejection(Order& order, const wire::Reply& reply);
+  void OnRejection(Order& order, const frame::Reply& reply);
 
   PoolNeeds& needs() { return needs_; }
   double Turnout(Time now) const { return turnout_.Rate(now); }
@@ -61,7 +61,7 @@ class Books {
   };
 
   v1::Explanation::Stop WhyOnlyTheBaseline(const Order& order) const;
-  void Explain(Time now, const Order& order, v1::Answer& answer) const;
+  void Explain(Time now, const Order& order, frame::Answer& answer) const;
   // Given too little time for a trial, or for a trip to another region.
   bool Brief(const Order& order) const;
   bool Hopeless(Time now, const Catalog& catalog, const Order& order, std::span<const PoolView> pools,
@@ -75,7 +75,7 @@ class Books {
   void TakeOutOfPrices(Order& order);
   // A gateway that has not heard from the learner can only guess, and its work would compete with the
   // others'.
-  static void KeepToOneUnit(Time now, Account& account, wire::Work& work);
+  static void KeepToOneUnit(Time now, Account& account, frame::Work& work);
 
   const MatcherConfig& config_;
   Market& market_;

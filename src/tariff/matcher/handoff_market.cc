@@ -135,11 +135,11 @@ void HandoffMarket::Ask(Time now, const Stock& stock, int offset, const Rates& r
   }
 }
 
-std::shared_ptr<const wire::Handoff> HandoffMarket::TermsOf(const Bargain& best) const {
-  auto terms = std::make_shared<wire::Handoff>();
-  terms->set_reserved_us(FromMillis(best.reserved_ms).count());
+std::shared_ptr<const frame::Handoff> HandoffMarket::TermsOf(const Bargain& best) const {
+  auto terms = std::make_shared<frame::Handoff>();
+  terms->reserved = FromMillis(best.reserved_ms);
   const std::vector<Splits::Head>& heads = request_.product->pipeline->splits().heads();
-  terms->mutable_worth()->Reserve(static_cast<int>(heads.size()));
+  terms->worth.reserve(heads.size());
   const Seller seller(request_, *request_.product->On(best.match.pool), best.match.host);
   // A host counts worth from the baseline's.
   const Worth of_baseline = seller.Later(ScorersOf(request_.product->catalog().depths()[kBaseline].stages));
@@ -150,7 +150,7 @@ std::shared_ptr<const wire::Handoff> HandoffMarket::TermsOf(const Bargain& best)
       if (const Quote* quote = Best(split, best.match.pool, best.reserved_ms))
         most = std::max(most, (request_.worth[split.depth] + later).amount - quote->charge);
     }
-    terms->add_worth(most);
+    terms->worth.push_back(most);
   }
   return terms;
 }
@@ -181,7 +181,7 @@ std::optional<Match> HandoffMarket::ChooseSecond(Time now, const Request& reques
                                                  int held) {
   const ProductView& product = *request.product;
   const Splits& splits = product.pipeline->splits();
-  const Splits::Head& head = splits.heads()[request.work->resume().head()];
+  const Splits::Head& head = splits.heads()[request.work->tail->resume().head()];
   std::optional<Match> best;
   float most = request.worth[held].amount;
   for (size_t at = 0; at < product.size(); ++at) {

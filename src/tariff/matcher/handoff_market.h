@@ -59,7 +59,7 @@ class HandoffMarket {
   struct Request {
     std::span<const PoolView> pools;
     const ProductView* product = nullptr;
-    const wire::Work* work = nullptr;
+    const frame::Work* work = nullptr;
     const PriceLoop* loop = nullptr;
     std::span<const Worth> worth;
     Duration time_left{};
@@ -74,7 +74,7 @@ class HandoffMarket {
   void Ask(Time now, const Stock& stock, int offset, const Rates& rates, Compute baseline,
            Bargain& best) const;
   // For the one of those that has won.
-  std::shared_ptr<const wire::Handoff> TermsOf(const Bargain& best) const;
+  std::shared_ptr<const frame::Handoff> TermsOf(const Bargain& best) const;
   // Lowers the costs of the depths that this host reaches more cheaply by a handoff, or only by one, since
   // they are not `reached`. Returns those. A tail counts in this pool's lane time, by the two prices.
   DepthSet Lower(const Stock& stock, int offset, DepthSet reached, std::span<Compute> costs,

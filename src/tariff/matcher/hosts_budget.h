@@ -41,10 +41,10 @@ class HostsBudget {
 
   // The roster has already let it go.
   virtual void OnPeerDown(Time now, Peer& peer) = 0;
-  // Sees every message first. Returns whether the matcher is to ignore it.
+  // Sees every message first, but no frame. Returns whether the matcher is to ignore it.
   virtual bool OnMessage(Time now, Peer& peer, wire::Message& message) = 0;
   virtual void FillBeat(Time now, const Peer& peer, wire::Beat& beat) = 0;
-  virtual void FillWork(Time /*now*/, const Peer& /*host*/, wire::Work& /*work*/) {}
+  virtual void FillWork(Time /*now*/, const Peer& /*host*/, frame::Work& /*work*/) {}
 
   // No work may be sent after this time until Update has been called.
   virtual Time NextUpdate() const = 0;

@@ -78,7 +78,7 @@ class LeasedBudget final : public HostsBudget {
   void OnPeerDown(Time now, Peer& peer) override;
   bool OnMessage(Time now, Peer& peer, wire::Message& message) override;
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override;
-  void FillWork(Time now, const Peer& host, wire::Work& work) override;
+  void FillWork(Time now, const Peer& host, frame::Work& work) override;
   Time NextUpdate() const override {
     if (!lender_.capped()) return kNever;
     return roster_.revision() != revision_
@@ -397,15 +397,16 @@ void LeasedBudget::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   if (lessee != lessees_.end()) *beat.mutable_deposit() = lender_.Deposit(now, lessee->second.session);
 }
 
-void LeasedBudget::FillWork(Time now, const Peer& host, wire::Work& work) {
+void LeasedBudget::FillWork(Time now, const Peer& host, frame::Work& work) {
   works_.Add(now, {1});
   if (matcher_.crowded()) queued_at_ = now;
   const auto lessee = lender_.capped() ? lessees_.find(host.link) : lessees_.end();
   if (lessee == lessees_.end() || !lessee->second.told) {
     if (lender_.capped() && std::exchange(stood_in_at_, now) < now - kWindow) Alert(now, host.beat.matcher());
-    return work.clear_sublease();
+    if (work.tail) work.tail.Edit().clear_sublease();
+    return;
   }
-  *work.mutable_sublease() = Lease(now, host, lessee->second, kShortLease);
+  *work.tail.Edit().mutable_sublease() = Lease(now, host, lessee->second, kShortLease);
 }
 
 void LeasedBudget::Alert(Time now, const std::string& matcher) {

@@ -17,15 +17,15 @@ constexpr size_t kFewUnread = 32;
 
 }  // namespace
 
-std::array<Compute, kMaxScorers> Stock::ItemCosts(const Catalog& catalog, const wire::Work& work) const {
+std::array<Compute, kMaxScorers> Stock::ItemCosts(const Catalog& catalog, const frame::Work& work) const {
   std::array<Compute, kMaxScorers> item_costs{};
   for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
-    item_costs[scorer] = {work.item_cost_us(scorer) * 1e-3F * pace[scorer]};
+    item_costs[scorer] = {work.bid.item_cost_us[scorer] * 1e-3F * pace[scorer]};
   }
   return item_costs;
 }
 
-void Stock::Costs(const Catalog& catalog, const wire::Work& work, std::span<Compute> costs) const {
+void Stock::Costs(const Catalog& catalog, const frame::Work& work, std::span<Compute> costs) const {
   catalog.Costs(ItemCosts(catalog, work), call, costs);
 }
 

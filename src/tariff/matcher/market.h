@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "tariff/economy/inventory.h"
+#include "tariff/frame/types.h"
 #include "tariff/matcher/affinity.h"
 #include "tariff/policy/snapshot.h"
 #include "tariff/wire/link.pb.h"
@@ -103,9 +104,9 @@ struct Stock {
   }
   DepthSet DepthsOn(int host) const { return depths & ~FailingOn(host); }
   // By scorer, on a host of speed 1.
-  std::array<Compute, kMaxScorers> ItemCosts(const Catalog& catalog, const wire::Work& work) const;
+  std::array<Compute, kMaxScorers> ItemCosts(const Catalog& catalog, const frame::Work& work) const;
   // Each depth's cost on a host of speed 1.
-  void Costs(const Catalog& catalog, const wire::Work& work, std::span<Compute> costs) const;
+  void Costs(const Catalog& catalog, const frame::Work& work, std::span<Compute> costs) const;
 };
 
 // Where one product's requests can go.
@@ -159,7 +160,7 @@ struct Match {
   // A depth that the host lacks is worth more than any that it has.
   bool lacks_the_best = false;
   // Set if the host is expected to leave the later stages of `depth` to another. `cost` is then of the rest.
-  std::shared_ptr<const wire::Handoff> handoff{};
+  std::shared_ptr<const frame::Handoff> handoff{};
   // The scorers of `depth` that are the other host's part.
   ScorerSet elsewhere = 0;
 };
@@ -174,17 +175,17 @@ class Market {
                      std::span<const ProductView> products) = 0;
   // Nothing if no usable host can finish the baseline in `time_left`. `work` follows the product's layout.
   virtual std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                      const wire::Work& work, Duration time_left) = 0;
+                                      const frame::Work& work, Duration time_left) = 0;
   // The same, for a product that saves on warm hosts.
   virtual std::optional<Match> ChooseWarm(Time now, std::span<const PoolView> pools,
-                                          const ProductView& product, const wire::Work& work,
+                                          const ProductView& product, const frame::Work& work,
                                           Duration time_left, Affinity& /*affinity*/) {
     return Choose(now, pools, product, work, time_left);
   }
   // A second host for work that has a `resume` from the host of `first`, which answered at the depth `held`.
   // Nothing if none has a step that is worth its price. `affinity` may be null.
   virtual std::optional<Match> ChooseSecond(Time /*now*/, std::span<const PoolView> /*pools*/,
-                                            const ProductView& /*product*/, const wire::Work& /*work*/,
+                                            const ProductView& /*product*/, const frame::Work& /*work*/,
                                             Duration /*time_left*/, const Match& /*first*/, int /*held*/,
                                             Affinity* /*affinity*/) {
     return std::nullopt;

@@ -82,6 +82,9 @@ class Matcher final : public MatcherRole {
   bool OnPeerUp(Time now, Peer& peer) override;
   void OnPeerDown(Time now, Peer& peer) override;
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
+  void OnPeerWork(Time now, Peer& gateway, frame::Work& work) override;
+  void OnPeerReply(Time now, Peer& host, frame::Reply& reply) override;
+  void OnPeerCancel(Time now, Peer& gateway, const frame::Cancel& cancel) override;
   void OnVersion(Time now) override;
   void OnRead(Time now) override;
   void KeepUplinks(Time now);
@@ -138,7 +141,6 @@ class Matcher final : public MatcherRole {
   void Place();
   // How many hosts it would wait for.
   double Placed() const;
-  void OnWork(Time now, Peer& gateway, wire::Message&& message);
   void Announce(Time now) override;
   void AnnounceAndReport(Time now);
   bool crowded() const override { return orders_.crowded(); }
@@ -384,13 +386,7 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     if (vowed) SendBeat(now, peer);
   }
   if (budget_->OnMessage(now, peer, message)) return;
-  if (message.has_work() && peer.Is(wire::Hello::GATEWAY)) return OnWork(now, peer, std::move(message));
-  if (message.has_reply() && from_host) {
-    roster_.OnReply(now, peer, message.reply());
-    return orders_.OnReply(now, peer, std::move(message));
-  }
   if (message.has_warm_keys()) return orders_.OnWarmKeys(now, peer, std::move(*message.mutable_warm_keys()));
-  if (message.has_cancel()) return orders_.OnCancel(now, peer, message.cancel().id());
   if (message.has_matcher_lists()) {
     directory_.OnLists(peer, message.matcher_lists());
     return Place();
@@ -401,13 +397,27 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (from_host) AnnounceAndReport(now);
 }
 
-void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
+void Matcher::OnPeerReply(Time now, Peer& host, frame::Reply& reply) {
+  budget_->Update(now);
+  if (!host.Is(wire::Hello::HOST)) return;
+  roster_.OnReply(now, host, reply);
+  orders_.OnReply(now, host, reply);
+}
+
+void Matcher::OnPeerCancel(Time now, Peer& gateway, const frame::Cancel& cancel) {
+  budget_->Update(now);
+  orders_.OnCancel(now, gateway, cancel.id);
+}
+
+void Matcher::OnPeerWork(Time now, Peer& gateway, frame::Work& work) {
+  budget_->Update(now);
+  if (!gateway.Is(wire::Hello::GATEWAY)) return;
   if (gateway.beat_waits) SendBeat(now, gateway);
   // Only their own matcher has noticed which hosts have fallen silent. A starved fleet cannot spare
   // the probes.
   if (hosts_.OnWork(now) && orders_.lag() < orders_.rhythm().patience)
     orders_.dispatcher().Probe(now, /*zone=*/0, orders_.dispatcher().deadline());
-  Order* order = orders_.Open(now, gateway, std::move(message), budget_->trusted());
+  Order* order = orders_.Open(now, gateway, std::move(work), budget_->trusted());
   if (order == nullptr) return;
   if (books_.DemandHasJumped(now - reported_at_)) SendReport(now);
   Announce(now);

@@ -13,7 +13,7 @@ namespace tariff {
 // A sampled request with its outcome. The references hold only during the call.
 struct Decision {
   const Catalog& catalog;
-  const wire::Work& work;
+  const frame::Work& work;
   // Empty if the cell refused the request.
   const v1::Answer& answer;
   std::optional<v1::Refusal::Reason> refusal{};

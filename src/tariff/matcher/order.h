@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tariff/frame/kept.h"
 #include "tariff/matcher/cache_odds.h"
 #include "tariff/matcher/queue_deadline.h"
 #include "tariff/matcher/trader.h"
@@ -61,9 +62,11 @@ struct Order : OpenRequest {
   // The hosts whose rankers have failed it, or gave a reply that was set aside for another host's.
   std::vector<std::pair<LinkId, wire::RankerFault>> faults;
   // The last such reply, which stands if no other comes.
-  std::unique_ptr<wire::Reply> doubted;
+  std::unique_ptr<frame::Kept<frame::Reply>> doubted;
   // From a handoff on: the first host's final reply, which stands unless the second host betters it.
-  std::unique_ptr<wire::Reply> held;
+  std::unique_ptr<frame::Kept<frame::Reply>> held;
+  // Ready to send again.
+  frame::Kept<frame::Work> work;
 };
 
 }  // namespace tariff

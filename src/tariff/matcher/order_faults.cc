@@ -4,44 +4,44 @@
 
 namespace tariff {
 
-wire::RankerFault Orders::FaultOf(const wire::Reply& reply) {
-  if (reply.has_answer()) return reply.empty() ? wire::EMPTY_LISTS : wire::NO_FAULT;
-  if (reply.has_error()) return wire::REJECTIONS;
-  return reply.refusal().reason() == v1::Refusal::RANKER_FAILED ? wire::FAILURES : wire::NO_FAULT;
+wire::RankerFault Orders::FaultOf(const frame::Reply& reply) {
+  if (reply.outcome.answer) return reply.empty ? wire::EMPTY_LISTS : wire::NO_FAULT;
+  if (reply.outcome.error) return wire::REJECTIONS;
+  const std::optional<frame::Refusal>& refusal = reply.outcome.refusal;
+  return refusal && refusal->reason == v1::Refusal::RANKER_FAILED ? wire::FAILURES : wire::NO_FAULT;
 }
 
-bool Orders::Doubts(Time now, Order& order, Peer& host, wire::Reply& reply) {
+bool Orders::Doubts(Time now, Order& order, Peer& host, frame::Reply& reply) {
   const wire::RankerFault fault = FaultOf(reply);
   // Other refusals say nothing of the ranker.
-  if (order.answered() || (reply.has_refusal() && fault == wire::NO_FAULT)) return false;
+  if (order.answered() || (reply.outcome.refusal && fault == wire::NO_FAULT)) return false;
   const bool suspect = roster_.OnFirstReply(now, host.link, fault);
   if (fault == wire::FAILURES) order.faults.emplace_back(host.link, fault);
   if (fault == wire::NO_FAULT || fault == wire::FAILURES || !suspect) return false;
-  if (!dispatcher_.AskAnother(now, order, host, reply.provisional())) return false;
+  if (!dispatcher_.AskAnother(now, order, host, reply.provisional)) return false;
   books_.OnRankerFailure(order, reply);
   order.faults.emplace_back(host.link, fault);
-  order.doubted = std::make_unique<wire::Reply>(std::move(reply));
+  order.doubted = std::make_unique<frame::Kept<frame::Reply>>(std::move(reply));
   return true;
 }
 
-void Orders::JudgeFaults(Time now, Order& order, const Peer& host, const wire::Reply& reply) {
+void Orders::JudgeFaults(Time now, Order& order, const Peer& host, const frame::Reply& reply) {
   // A later stage may yet leave the list empty here too.
-  if (reply.provisional() && order.doubted && order.doubted->empty()) return;
+  if (reply.provisional && order.doubted && order.doubted->empty) return;
   for (const auto& [link, fault] : std::exchange(order.faults, {})) {
     if (FaultOf(reply) == wire::NO_FAULT && link != host.link) roster_.OnServedElsewhere(now, link, fault);
   }
 }
 
 void Orders::AnswerAsDoubted(Time now, Order& order) {
-  wire::Message message;
-  message.set_allocated_reply(order.doubted.release());
-  wire::Reply& reply = *message.mutable_reply();
-  reply.set_provisional(false);
-  reply.clear_load();
-  reply.clear_warm_cost();
-  reply.clear_resume();
-  if (reply.has_answer()) books_.OnAnswer(now, order, reply);
-  Forward(now, order, std::move(message));
+  const std::unique_ptr doubted = std::move(order.doubted);
+  frame::Reply& reply = *doubted;
+  reply.provisional = false;
+  reply.load.reset();
+  reply.warm_cost.clear();
+  if (reply.tail) reply.tail.Edit().clear_resume();
+  if (reply.outcome.answer) books_.OnAnswer(now, order, reply);
+  Forward(now, order, reply);
 }
 
 }  // namespace tariff

@@ -9,9 +9,10 @@
 namespace tariff {
 namespace {
 
-// Adds to the second host's answer what only the first knows.
-void Join(const v1::Answer& first, const Splits::Head& head, v1::Answer& answer) {
-  answer.set_first_host(first.host());
+// Adds to the tail of the second host's answer what only the first knows.
+void Join(const frame::Answer& held, const Splits::Head& head, v1::Answer& answer) {
+  const v1::Answer& first = *held.tail;
+  answer.set_first_host(std::string(held.host));
   answer.set_first_stages(head.stages.size());
   AddWarning(first.warning(), *answer.mutable_warning());
   if (first.has_measured()) {
@@ -39,20 +40,19 @@ void Join(const v1::Answer& first, const Splits::Head& head, v1::Answer& answer)
 
 }  // namespace
 
-bool Orders::HandOff(Time now, Order& order, const Peer& first, wire::Message& message) {
-  wire::Reply& reply = *message.mutable_reply();
-  wire::Work& work = *order.message.mutable_work();
-  work.set_allocated_resume(reply.release_resume());
+bool Orders::HandOff(Time now, Order& order, const Peer& first, frame::Reply& reply) {
+  frame::Work& work = order.work;
+  work.tail.Edit().set_allocated_resume(reply.tail.Edit().release_resume());
   const ProductView* product = ProductOf(order);
   const std::optional<Roster::Place> place = roster_.PlaceOf(first.link);
-  if (product == nullptr || !product->hands_off || !place || reply.provisional() || work.baseline_only() ||
-      work.resume().layout() != order.layout ||
-      work.resume().head() >= product->pipeline->splits().heads().size())
+  if (product == nullptr || !product->hands_off || !place || reply.provisional || work.entry.baseline_only ||
+      work.tail->resume().layout() != order.layout ||
+      work.tail->resume().head() >= product->pipeline->splits().heads().size())
     return false;
   const std::optional<Match> match = trader_.ChooseSecond(
       now, roster_.views(), *product, work, order.due - now - HopMargin(order.due - now),
       roster_.pools().PlaceOf(roster_.IdAt(*place)),
-      static_cast<int>(std::min<uint32_t>(reply.depth(), product->catalog().depth_count() - 1)),
+      static_cast<int>(std::min<uint32_t>(reply.depth, product->catalog().depth_count() - 1)),
       warm_.Recall(now, order, *product));
   if (!match) return false;
   Peer& second = roster_.pools().HostOf(*match);
@@ -61,20 +61,20 @@ bool Orders::HandOff(Time now, Order& order, const Peer& first, wire::Message& m
 
   // A gateway takes only its first provisional answer, and a warning is none.
   if (!order.replied || order.warned) {
-    wire::Message copy = message;
-    copy.mutable_reply()->set_provisional(true);
-    books_.OnAnswer(now, order, *copy.mutable_reply());
-    Forward(now, order, std::move(copy));
+    frame::Reply copy = reply;
+    copy.provisional = true;
+    books_.OnAnswer(now, order, copy);
+    Forward(now, order, copy);
   }
-  order.held.reset(message.release_reply());
+  order.held = std::make_unique<frame::Kept<frame::Reply>>(std::move(reply));
   order.trade.match = *match;
   warm_.OnMatch(now, order, *product);
   order.matched_at = now;
   // Copies of one request share a run only if they go on from the same work, since the answer names its host.
-  uint64_t key = work.key() + work.resume().head();
+  uint64_t key = work.attempt.key + work.tail->resume().head();
   Absorb(key, first.hello.name());
-  work.set_key(key);
-  work.set_may_bounce(false);
+  work.attempt.key = key;
+  work.attempt.may_bounce = false;
   ++handoffs_;
   dispatcher_.Continue(now, order, second);
   roster_.Charge(now, *match, *product->pipeline, second.sent);
@@ -82,38 +82,39 @@ bool Orders::HandOff(Time now, Order& order, const Peer& first, wire::Message& m
   return true;
 }
 
-void Orders::OnSecondReply(Time now, Order& order, Peer& host, wire::Message&& message) {
-  wire::Reply& reply = *message.mutable_reply();
-  if (dispatcher_.OnAnswer(now, host, reply.id(), reply.provisional()) == nullptr) return;
+void Orders::OnSecondReply(Time now, Order& order, Peer& host, frame::Reply& reply) {
+  if (dispatcher_.OnAnswer(now, host, reply.id, reply.provisional) == nullptr) return;
   const std::unique_ptr<OpenRequest> closed = dispatcher_.Close(order);
-  if (reply.has_answer()) host.CountAnswer(now);
+  if (reply.outcome.answer) host.CountAnswer(now);
   // Another host has served this request, so the fault is the ranker's. It would otherwise look idle.
-  if (reply.refusal().reason() == v1::Refusal::RANKER_FAILED) dispatcher_.OnFailure(now, host);
-  wire::Reply& held = *order.held;
-  held.set_lane_us(held.lane_us() + reply.lane_us());
-  AddWarning(reply.warning(), *held.mutable_answer()->mutable_warning());
+  if (FaultOf(reply) == wire::FAILURES) dispatcher_.OnFailure(now, host);
+  frame::Reply& held = *order.held;
+  held.lane_time = held.lane_time.value_or(Duration{}) + reply.lane_time.value_or(Duration{});
+  if (const std::string& warning = reply.tail->warning(); !warning.empty())
+    AddWarning(warning, *held.outcome.answer->tail.Edit().mutable_warning());
   const ProductView* product = ProductOf(order);
-  if (!reply.has_answer() || product == nullptr) return AnswerAsHeld(now, order, v1::Explanation::PLACEMENT);
+  if (!reply.outcome.answer || product == nullptr)
+    return AnswerAsHeld(now, order, v1::Explanation::PLACEMENT);
   ++handoff_answers_;
-  Join(held.answer(), product->pipeline->splits().heads()[order.message.work().resume().head()],
-       *reply.mutable_answer());
+  Join(*held.outcome.answer, product->pipeline->splits().heads()[order.work.tail->resume().head()],
+       reply.outcome.answer->tail.Edit());
   warm_.OnAnswer(now, order, host.link, reply);
-  reply.clear_load();
-  reply.clear_warm_cost();
-  reply.set_lane_us(held.lane_us());
-  reply.set_transit_us(held.transit_us());
-  reply.set_core_wait_us(held.core_wait_us());
+  reply.load.reset();
+  reply.warm_cost.clear();
+  reply.lane_time = held.lane_time;
+  reply.queueing_delay = held.queueing_delay;
+  reply.core_wait = held.core_wait;
   books_.OnAnswer(now, order, reply);
-  Forward(now, order, std::move(message));
+  Forward(now, order, reply);
 }
 
 void Orders::AnswerAsHeld(Time now, Order& order, v1::Explanation::Stop why) {
-  wire::Message message;
-  message.set_allocated_reply(order.held.release());
-  wire::Reply& reply = *message.mutable_reply();
-  if (reply.answer().has_explanation()) reply.mutable_answer()->mutable_explanation()->set_stop(why);
+  const std::unique_ptr held = std::move(order.held);
+  frame::Reply& reply = *held;
+  if (Rare<v1::Answer>& tail = reply.outcome.answer->tail; tail->has_explanation())
+    tail.Edit().mutable_explanation()->set_stop(why);
   books_.OnAnswer(now, order, reply);
-  Forward(now, order, std::move(message));
+  Forward(now, order, reply);
 }
 
 }  // namespace tariff

@@ -16,7 +16,7 @@ constexpr float kFewBaselines = 5;
 // A hedge ejects its host, so none is sent until a known queue has taken this many times its forecast.
 constexpr float kQueueOverrun = 1.5F;
 // Hosts state the lane time only of work with a tenant. No share can have this name.
-constexpr const char* kOthers = "-";
+constexpr std::string_view kOthers = "-";
 // What a probe that its host refuses is taken to have wasted. Hosts keep their own, exact account.
 constexpr Duration kRefusedProbe = FromMillis(10);
 
@@ -31,13 +31,13 @@ bool HasOtherHost(std::span<const PoolView> pools, const ProductView& product) {
 }
 
 // What the request's best depth in its pool would take beyond its match.
-Compute UnmetBy(const Match& match, const ProductView* product, const wire::Work& work) {
-  if (product == nullptr || product->On(match.pool) == nullptr || product->pipeline->id() != work.layout())
+Compute UnmetBy(const Match& match, const ProductView* product, const frame::Work& work) {
+  if (product == nullptr || product->On(match.pool) == nullptr || product->pipeline->id() != work.bid.layout)
     return {};
   const Stock& stock = *product->On(match.pool);
   int best = kBaseline;
-  for (int depth = 1; depth < work.gain_size(); ++depth) {
-    if (Has(stock.depths, depth) && work.gain(depth) > work.gain(best)) best = depth;
+  for (int depth = 1; depth < std::ssize(work.bid.gain); ++depth) {
+    if (Has(stock.depths, depth) && work.bid.gain[depth] > work.bid.gain[best]) best = depth;
   }
   std::array<Compute, kMaxDepths> costs{};
   stock.Costs(product->catalog(), work, costs);
@@ -45,7 +45,7 @@ Compute UnmetBy(const Match& match, const ProductView* product, const wire::Work
 }
 
 Probes::Figure BaselineOf(const Order& order) {
-  return {Probes::SourceOf(order.message.work()), Probes::kWholeBaseline};
+  return {Probes::SourceOf(order.work.bid, order.work.request.surface), Probes::kWholeBaseline};
 }
 
 }  // namespace
@@ -89,30 +89,28 @@ void Orders::StateTenants(const Peer& host, wire::Beat& beat) const {
     AddTenantLoad(shares_.load(), 1 / static_cast<float>(roster_.size()), *beat.mutable_tenants());
 }
 
-Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trusted) {
-  const wire::Work& work = message.work();
-  const Duration waited = std::min(gateway.clock.Observe(now, work.sent_us()), longest_deadline_);
-  const Duration time_left = std::clamp(Duration(work.time_left_us()), {}, longest_deadline_) - waited;
+Order* Orders::Open(Time now, Peer& gateway, frame::Work&& work, bool trusted) {
+  const frame::Attempt& attempt = work.attempt;
+  const auto within_deadline = [&](Duration stated) { return std::clamp(stated, {}, longest_deadline_); };
+  const Duration waited = std::min(gateway.clock.Observe(now, Stamp(attempt.sent_at)), longest_deadline_);
+  const Duration time_left = within_deadline(attempt.time_left) - waited;
   if (!gateway.clock.backlog()) input_lag_.Add(now, waited);
   gateway.pulser.Owe(now - waited);
   pulse_at_ = std::min(pulse_at_, gateway.pulser.PulseAt(rhythm()));
   auto& order = dispatcher_.Open<Order>(now + time_left);
   order.gateway = gateway.link;
-  order.gateway_id = work.id();
+  order.gateway_id = attempt.id;
   order.waited = waited;
   order.core_wait = mesh_.network().CoreWait(now, waited);
-  if (work.request().has_time_left_us()) {
-    order.timeout = Duration(work.request().time_left_us());
-    message.mutable_work()->mutable_request()->clear_time_left_us();
-  }
-  order.may_bounce = work.may_bounce();
-  order.retry = work.retry();
-  order.earlier_casualties = StatedCasualties(work.casualties());
-  if (work.retry() && order.earlier_casualties == 0)
-    order.earlier_casualties = order.twins_casualties = CasualtiesOfTwin(work.key());
-  order.margin = std::min(Duration(work.margin_us()), longest_deadline_);
-  order.grace = std::min(Duration(work.grace_us()), longest_deadline_);
-  order.layout = work.layout();
+  if (work.entry.short_timeout) order.timeout = *std::exchange(work.entry.short_timeout, std::nullopt);
+  order.may_bounce = work.attempt.may_bounce;
+  order.retry = work.attempt.retry;
+  order.earlier_casualties = StatedCasualties(attempt.casualties);
+  if (work.attempt.retry && order.earlier_casualties == 0)
+    order.earlier_casualties = order.twins_casualties = CasualtiesOfTwin(work.attempt.key);
+  order.margin = within_deadline(attempt.margin);
+  order.grace = within_deadline(attempt.grace);
+  order.layout = work.bid.layout;
   const bool full = size() > OpenLimitFor(time_left, kMaxOpen);
   if (full) order.reason = v1::Refusal::TOO_MANY_REQUESTS;
   if (full || !trusted || !in_policy_ || time_left + order.grace <= Duration::zero()) {
@@ -120,17 +118,17 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
     return nullptr;
   }
   if (ProductOf(order) == nullptr) {
-    wire::Message reply;
-    reply.mutable_reply()->set_error(UnknownProduct(work.request().product()));
+    const std::string error = UnknownProduct(work.request.product);
+    frame::Reply reply{.outcome = {.error = error}};
     const std::unique_ptr<OpenRequest> closed = dispatcher_.Close(order);
-    Forward(now, order, std::move(reply));
+    Forward(now, order, reply);
     return nullptr;
   }
   ids_.try_emplace(order.gateway, dispatcher_.requests()).first->second.Add(order.gateway_id, order.id);
   order.listed = true;
-  order.message = std::move(message);
-  order.message.mutable_work()->set_id(order.id);
-  order.message.mutable_work()->clear_resume();
+  order.work.Keep(std::move(work));
+  order.work.attempt.id = order.id;
+  if (order.work.tail) order.work.tail.Edit().clear_resume();
   books_.OnOrder(now, order, roster_.views(), ProductOf(order)->stocks);
   return &order;
 }
@@ -142,12 +140,12 @@ uint32_t Orders::CasualtiesOfTwin(uint64_t key) const {
 }
 
 void Orders::Start(Time now, Order& order) {
-  const float value = order.message.work().value();
-  if (order.message.work().tenant().empty() && !mesh_.snapshot()->policy().shares().empty())
-    order.message.mutable_work()->set_tenant(kOthers);
-  const TenantShares::Verdict verdict = shares_.Judge(now, order.message.work().tenant(), value);
+  const float value = order.work.bid.value;
+  if (order.work.entry.tenant.empty() && !mesh_.snapshot()->policy().shares().empty())
+    order.work.entry.tenant = kOthers;
+  const TenantShares::Verdict verdict = shares_.Judge(now, order.work.entry.tenant, value);
   order.over_share = verdict == TenantShares::Verdict::kBaselineOnly;
-  if (order.over_share) order.message.mutable_work()->set_baseline_only(true);
+  if (order.over_share) order.work.entry.baseline_only = true;
   if (verdict == TenantShares::Verdict::kRefused) {
     order.reason = v1::Refusal::OVER_SHARE;
     return dispatcher_.Finish(now, order);
@@ -164,7 +162,7 @@ void Orders::Start(Time now, Order& order) {
 
 std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::span<const PoolView> pools,
                                            const ProductView& product, Affinity* affinity) {
-  const wire::Work& work = order.message.work();
+  const frame::Work& work = order.work;
   const Duration time_left = order.due - now - HopMargin(order.due - now);
   // A short request may pass the others, which only its host can tell. So it may join any queue that they
   // may.
@@ -180,7 +178,7 @@ std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::sp
     if (!match) return std::nullopt;
     return Trader::Trade{*match};
   };
-  if (work.baseline_only()) {
+  if (work.entry.baseline_only) {
     const std::optional<Match> match = packer_.Match(now, pools, product, work, time_left);
     return match ? Trader::Trade{*match} : soonest();
   }
@@ -196,10 +194,10 @@ std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::sp
 
 void Orders::MayProbe(Time now, Order& order, const ProductView& product,
                       std::optional<Trader::Trade>& trade) {
-  const wire::Work& work = order.message.work();
+  const frame::Work& work = order.work;
   const Duration time_left = order.due - now - HopMargin(order.due - now);
   if (trade && !IsTight(roster_.views(), trade->match, time_left)) return;
-  if (work.retry() || time_left < rhythm().patience || !probes_.MayRun(now, BaselineOf(order))) return;
+  if (work.attempt.retry || time_left < rhythm().patience || !probes_.MayRun(now, BaselineOf(order))) return;
   const bool ruled_out = !trade;
   if (ruled_out) {
     const std::optional<Match> match = MatchProbe(now, roster_.views(), product, work, time_left);
@@ -219,13 +217,12 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
   auto& order = static_cast<Order&>(request);
   const ProductView* product = ProductOf(order);
   if (!in_policy_ || product == nullptr) return nullptr;
-  const bool stays =
-      queues_.Crowded(*product) || order.message.work().baseline_only() || now < order.queued_until;
+  const bool stays = queues_.Crowded(*product) || order.work.entry.baseline_only || now < order.queued_until;
   if (stays && dispatcher_.IsQueued(order) && !Stranded(order)) return nullptr;
   Affinity* affinity = warm_.Recall(now, order, *product);
   std::optional<Trader::Trade> trade;
   if (order.attempts.empty()) {
-    const float value = order.message.work().value();
+    const float value = order.work.bid.value;
     if (const auto prompt = laggards_.Without(now, roster_.pools(), *product, value, order.due - now))
       trade = Trade(now, order, *prompt, *product, affinity);
     if (!trade) trade = Trade(now, order, roster_.views(), *product, affinity);
@@ -264,47 +261,46 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   roster_.Charge(now, doomed ? Match{.pool = match.pool, .host = match.host} : match, *product.pipeline,
                  host.sent);
   order.place.emplace(
-      queues_.Join(match, order.message.work().value(), TimeoutOf(order), dispatcher_.IsShort(order)));
+      queues_.Join(match, order.work.bid.value, TimeoutOf(order), dispatcher_.IsShort(order)));
   const PoolView& pool = roster_.views()[match.pool];
   // Where calls cost time, a baseline also waits for one to end or fill.
   const bool calls = std::ranges::max(product.On(match.pool)->call) > Compute{};
   order.queued_until = now + FromMillis(kQueueOverrun * pool.hosts[match.host].BaselineWaitMs(now)) +
                        (calls ? dispatcher_.DeadlineOf(order) / 3 : Duration::zero());
-  wire::Work& work = *order.message.mutable_work();
-  work.set_may_bounce(!queues_.Crowded(product) && HasOtherHost(roster_.views(), product) &&
-                      Dispatcher::MayBounce(order));
+  frame::Work& work = order.work;
+  work.attempt.may_bounce =
+      !queues_.Crowded(product) && HasOtherHost(roster_.views(), product) && Dispatcher::MayBounce(order);
   Deliver(now, order, host);
   // Another cell may be able to serve it for certain.
   if (order.long_shot && !std::exchange(order.warned, true)) Warn(now, order);
-  return work.may_bounce();
+  return work.attempt.may_bounce;
 }
 
 void Orders::Deliver(Time now, Order& order, Peer& host) {
   const Match& match = order.trade.match;
   ReturnDeposit(order);
-  shares_.Charge(order.message.work().tenant(), match.cost, match.baseline_cost);
-  if (!order.message.work().tenant().empty()) order.deposit = Order::Deposit{match.cost, match.baseline_cost};
+  shares_.Charge(order.work.entry.tenant, match.cost, match.baseline_cost);
+  if (!order.work.entry.tenant.empty()) order.deposit = Order::Deposit{match.cost, match.baseline_cost};
 
-  wire::Work& work = *order.message.mutable_work();
-  work.set_time_left_us((order.due - now - HopMargin(order.due - now) -
-                         std::min(host.round_trip(), dispatcher_.RhythmOf(order).pulse))
-                            .count());
-  work.set_sent_us(Stamp(now));
-  work.set_margin_us((order.margin + host.lateness.get()).count());
-  work.set_price(match.price.amount);
-  work.set_horizon(match.horizon);
-  work.clear_handoff();
-  if (match.handoff) *work.mutable_handoff() = *match.handoff;
-  work.set_casualties(order.casualties());
-  work.set_trial(order.probe && order.attempts.empty());
-  work.clear_fixed_depth();
-  if (match.fixed) work.set_fixed_depth(match.depth);
-  work.clear_hold_after_us();
-  if (const auto after = holding_.After(dispatcher_.deadline())) work.set_hold_after_us(after->count());
+  frame::Work& work = order.work;
+  frame::Attempt& attempt = work.attempt;
+  attempt.time_left = order.due - now - HopMargin(order.due - now) -
+                      std::min(host.round_trip(), dispatcher_.RhythmOf(order).pulse);
+  attempt.sent_at = now;
+  attempt.margin = order.margin + host.lateness.get();
+  attempt.casualties = order.casualties();
+  frame::Terms& terms = work.terms;
+  terms.price = match.price;
+  terms.horizon = match.horizon;
+  terms.handoff.reset();
+  if (match.handoff) terms.handoff = *match.handoff;
+  terms.trial = order.probe && order.attempts.empty();
+  terms.fixed_depth = match.fixed ? std::optional<uint32_t>(match.depth) : std::nullopt;
+  terms.hold_after = holding_.After(dispatcher_.deadline());
   budget_->FillWork(now, host, work);
   // A second host needs the first one's version, even if that could otherwise wait.
-  const bool behind = work.has_resume() && host.offered < Version{work.resume().version()};
-  behind ? mesh_.SendWork(host, order.message) : mesh_.SendCopy(host, order.message);
+  const bool behind = work.tail && host.offered < Version{work.tail->resume().version()};
+  behind ? mesh_.SendWork(host, work) : mesh_.network().SendFrame(host.link, &work);
   mesh_.BeatAlong(now, host);
 }
 
@@ -346,7 +342,7 @@ void Orders::OnBeat(Time now, Peer& peer) {
   dispatcher_.OnHeard(now, peer, peer.beat.received(), peer.round_trip());
   laggards_.Observe(now, peer);
   if (!peer.beat.scorers().empty()) roster_.OnScorers(now, peer);
-  roster_.OnLoad(now, peer, peer.beat.received(), peer.beat.host());
+  roster_.OnBeat(now, peer);
 }
 
 void Orders::OnWarmKeys(Time now, const Peer& host, wire::WarmKeys keys) {
@@ -362,74 +358,77 @@ void Orders::Collect(MetricSink& sink) const {
                static_cast<double>(handoff_answers_));
 }
 
-void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
-  const auto overages = std::move(*message.mutable_reply()->mutable_overages());
-  message.mutable_reply()->clear_overages();
-  Follow(now, host, std::move(message));
+void Orders::OnReply(Time now, Peer& host, frame::Reply& reply) {
+  if (!reply.tail) return Follow(now, host, reply);
+  const auto overages = std::move(*reply.tail.Edit().mutable_overages());
+  reply.tail.Edit().clear_overages();
+  Follow(now, host, reply);
   // A debt has a ceiling, so the deposit must come off it first.
   const auto compute = [](uint64_t us) { return Compute{static_cast<float>(us) * 1e-3F}; };
   for (const wire::Overage& overage : overages)
     shares_.Settle(overage.tenant(), compute(overage.lane_us()), compute(overage.baseline_us()));
 }
 
-void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
-  wire::Reply& reply = *message.mutable_reply();
-  const Duration waits = std::min(Duration(reply.transit_us()) + host.clock.waited(), longest_deadline_);
+void Orders::Follow(Time now, Peer& host, frame::Reply& reply) {
+  // A host's figures cross a socket.
+  reply.queueing_delay = std::max(reply.queueing_delay, Duration::zero());
+  reply.core_wait = std::max(reply.core_wait, Duration::zero());
+  if (reply.lane_time) reply.lane_time = std::max(*reply.lane_time, Duration::zero());
+  const Duration waits = std::min(reply.queueing_delay + host.clock.waited(), longest_deadline_);
   const Duration transit = host.queueing.Of(now, waits, host.loss);
-  core_wait_ =
-      std::min(transit, Duration(reply.core_wait_us()) + mesh_.network().CoreWait(now, host.clock.waited()));
-  dispatcher_.OnHeard(now, host, reply.received(), Duration(reply.transit_us()) + host.round_trip());
-  roster_.OnLoad(now, host, reply.received(), reply.load());
-  short_of_cores_ = std::lerp(short_of_cores_, reply.load().short_of_cores() ? 1.F : 0.F, 0.05F);
-  auto* order = static_cast<Order*>(dispatcher_.requests().Find(reply.id()));
-  if (order != nullptr && order->held && host.hello.resumes())
-    return OnSecondReply(now, *order, host, std::move(message));
+  core_wait_ = std::min(transit, reply.core_wait + mesh_.network().CoreWait(now, host.clock.waited()));
+  dispatcher_.OnHeard(now, host, reply.received, reply.queueing_delay + host.round_trip());
+  roster_.OnLoad(now, host, reply.received, reply.load ? &*reply.load : nullptr);
+  const bool short_of_cores = reply.load ? reply.load->short_of_cores : roster_.IsShortOfCores(host.link);
+  short_of_cores_ = std::lerp(short_of_cores_, short_of_cores ? 1.F : 0.F, 0.05F);
+  auto* order = static_cast<Order*>(dispatcher_.requests().Find(reply.id));
+  if (order != nullptr && order->held && host.hello.resumes()) return OnSecondReply(now, *order, host, reply);
   if (order != nullptr && Doubts(now, *order, host, reply)) return;
-  if (reply.has_refusal()) {
+  if (reply.outcome.refusal) {
     using enum Dispatcher::Refused;
-    const v1::Refusal::Reason reason = reply.refusal().reason();
+    const v1::Refusal::Reason reason = reply.outcome.refusal->reason;
     if (order != nullptr) {
       if (IsRankers(reason)) books_.OnRankerFailure(*order, reply);
       if (std::exchange(order->probe, false)) probes_.Charge(now, BaselineOf(*order), kRefusedProbe, lanes_);
     }
-    return dispatcher_.OnRefusal(now, host, reply.id(), reason,
+    return dispatcher_.OnRefusal(now, host, reply.id, reason,
                                  reason == v1::Refusal::OVER_HARD_LIMIT ? kBounced : kFinally,
-                                 reply.casualties());
+                                 reply.outcome.refusal->casualties);
   }
   const bool served = FaultOf(reply) == wire::NO_FAULT;
-  if (dispatcher_.OnAnswer(now, host, reply.id(), reply.provisional(), served) == nullptr) return;
+  if (dispatcher_.OnAnswer(now, host, reply.id, reply.provisional, served) == nullptr) return;
   if (!order->faults.empty()) JudgeFaults(now, *order, host, reply);
   if (order->place) queues_.OnServed(now, order->trade.match.pool, now - order->started);
   order->place.reset();
-  if (reply.has_answer() && !reply.provisional()) {
-    holding_.OnFinalAnswer(now, Duration(reply.transit_us()));
+  if (reply.outcome.answer && !reply.provisional) {
+    holding_.OnFinalAnswer(now, reply.queueing_delay);
     warm_.OnAnswer(now, *order, host.link, reply);
     // A request that never runs wants nothing, so only an answer counts.
-    if (const wire::Work& work = order->message.work(); !work.tenant().empty() && !work.baseline_only())
-      shares_.OnUnmet(work.tenant(), UnmetBy(order->trade.match, ProductOf(*order), work));
+    if (const frame::Work& work = order->work; !work.entry.tenant.empty() && !work.entry.baseline_only)
+      shares_.OnUnmet(work.entry.tenant, UnmetBy(order->trade.match, ProductOf(*order), work));
   }
-  reply.clear_load();
-  reply.clear_warm_cost();
-  reply.set_transit_us(transit.count());
-  reply.set_core_wait_us(core_wait_.count());
-  if (reply.has_answer()) {
+  reply.load.reset();
+  reply.warm_cost.clear();
+  reply.queueing_delay = transit;
+  reply.core_wait = core_wait_;
+  if (reply.outcome.answer) {
     answered_at_ = now;
     if (std::exchange(order->probe, false)) probe_answered_at_ = now;
-    if (reply.has_resume() && HandOff(now, *order, host, message)) return;
+    if (reply.tail && reply.tail->has_resume() && HandOff(now, *order, host, reply)) return;
     books_.OnAnswer(now, *order, reply);
   }
-  if (reply.has_error()) {
+  if (reply.outcome.error) {
     books_.OnRejection(*order, reply);
     roster_.TakeBackBaseline(order->matched_at,
                              order->trade.match.baseline_cost * (1 - std::min(order->ran, 1.F)));
   }
-  const std::unique_ptr<OpenRequest> closed = reply.provisional() ? nullptr : dispatcher_.Close(*order);
-  Forward(now, *order, std::move(message));
+  const std::unique_ptr<OpenRequest> closed = reply.provisional ? nullptr : dispatcher_.Close(*order);
+  Forward(now, *order, reply);
 }
 
 void Orders::ReturnDeposit(Order& order) {
   const std::optional<Order::Deposit> deposit = std::exchange(order.deposit, std::nullopt);
-  if (deposit) shares_.Settle(order.message.work().tenant(), deposit->cost * -1, deposit->baseline * -1);
+  if (deposit) shares_.Settle(order.work.entry.tenant, deposit->cost * -1, deposit->baseline * -1);
 }
 
 void Orders::Finish(Time now, OpenRequest& request) {
@@ -451,37 +450,36 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
     books_.OnRefusal(order, order.reason);
     books_.OnUnanswered(now, order, roster_.views());
   }
-  wire::Message message;
-  message.mutable_reply()->set_provisional(still_trying);
-  message.mutable_reply()->set_casualties(order.own_casualties + order.twins_casualties);
-  if (still_trying && order.own_casualties > 1) suspects_[order.message.work().key()] = order.id;
+  frame::Reply reply{.queueing_delay = dispatcher_.lag(),
+                     .core_wait = std::min(core_wait_, dispatcher_.lag()),
+                     .provisional = still_trying};
+  frame::Refusal& refusal = reply.outcome.refusal.emplace();
+  refusal.casualties = order.own_casualties + order.twins_casualties;
+  if (still_trying && order.own_casualties > 1) suspects_[order.work.attempt.key] = order.id;
   // A warning tells hosts that have stopped from those that are only busy.
   const bool stopped = still_trying && std::ranges::any_of(order.attempts, [&](const Attempt& attempt) {
                          const Peer* host = attempt.open() ? mesh_.FindPeer(attempt.link) : nullptr;
                          return host != nullptr && host->silent();
                        });
-  message.mutable_reply()->mutable_refusal()->set_reason(stopped ? v1::Refusal::NO_HOST : order.reason);
+  refusal.reason = stopped ? v1::Refusal::NO_HOST : order.reason;
   const bool full = order.reason == v1::Refusal::OVER_HARD_LIMIT;
   const bool stalled = full && roster_.Stalls(now);
-  if (full && product != nullptr) message.mutable_reply()->set_under_limit(roster_.UnderLimit(now, *product));
-  message.mutable_reply()->set_short_of_cores(short_of_cores_ > 0.5F || stalled);
-  message.mutable_reply()->set_transit_us(dispatcher_.lag().count());
-  message.mutable_reply()->set_core_wait_us(std::min(core_wait_, dispatcher_.lag()).count());
-  Forward(now, order, std::move(message));
+  if (full && product != nullptr) refusal.under_limit = roster_.UnderLimit(now, *product);
+  refusal.short_of_cores = short_of_cores_ > 0.5F || stalled;
+  Forward(now, order, reply);
 }
 
-void Orders::Forward(Time now, Order& order, wire::Message&& message) {
-  wire::Reply& reply = *message.mutable_reply();
-  if (!reply.provisional()) ReturnDeposit(order);
-  if (!reply.provisional() && std::exchange(order.listed, false))
+void Orders::Forward(Time now, Order& order, frame::Reply& reply) {
+  if (!reply.provisional) ReturnDeposit(order);
+  if (!reply.provisional && std::exchange(order.listed, false))
     ids_.at(order.gateway).Remove(order.gateway_id, order.id);
   Peer* gateway = mesh_.FindPeer(order.gateway);
   if (gateway == nullptr) return;
   if (!std::exchange(order.replied, true)) gateway->pulser.Paid();
-  reply.set_id(order.gateway_id);
-  reply.set_transit_us(reply.transit_us() + order.waited.count());
-  reply.set_core_wait_us(reply.core_wait_us() + order.core_wait.count());
-  mesh_.SendReply(now, *gateway, std::move(message));
+  reply.id = order.gateway_id;
+  reply.queueing_delay += order.waited;
+  reply.core_wait += order.core_wait;
+  mesh_.SendReply(now, *gateway, reply);
 }
 
 void Orders::OnWake(Time now, Duration late_by) {

@@ -61,11 +61,11 @@ class Orders final : private Dispatcher::Hop {
 
   // Null if the work was handed straight back, as by a matcher that is not yet `trusted` to feed hosts.
   // Otherwise Start must follow.
-  Order* Open(Time now, Peer& gateway, wire::Message&& message, bool trusted);
+  Order* Open(Time now, Peer& gateway, frame::Work&& work, bool trusted);
   void Start(Time now, Order& order);
   void OnCancel(Time now, Peer& gateway, uint64_t id);
   void OnGatewayGone(Time now, Peer& gateway);
-  void OnReply(Time now, Peer& host, wire::Message&& message);
+  void OnReply(Time now, Peer& host, frame::Reply& reply);
   // A host's or a gateway's.
   void OnBeat(Time now, Peer& peer);
 
@@ -76,7 +76,7 @@ class Orders final : private Dispatcher::Hop {
   Upstream* Choose(Time now, OpenRequest& request) override;
   bool Send(Time now, OpenRequest& request, Upstream& to) override;
   void Cancel(const OpenRequest& request, const Upstream& at) override {
-    mesh_.SendCancel(at.link, request.message.work());
+    mesh_.SendCancel(at.link, static_cast<const Order&>(request).work);
   }
   void Probe(Time now, Upstream& peer) override { mesh_.SendBeat(now, static_cast<Peer&>(peer), true); }
   void OnHealth(Time now, Upstream& peer) override {
@@ -100,7 +100,7 @@ class Orders final : private Dispatcher::Hop {
     return dispatcher_.IsShort(order) ? order.timeout : dispatcher_.deadline();
   }
   // Passes a reply on, or tries its order elsewhere.
-  void Follow(Time now, Peer& host, wire::Message&& message);
+  void Follow(Time now, Peer& host, frame::Reply& reply);
   // Charges the order's tenant for its trade, and sends the work.
   void Deliver(Time now, Order& order, Peer& host);
   void Withdraw(Time now, Peer& gateway, uint64_t id);
@@ -108,21 +108,21 @@ class Orders final : private Dispatcher::Hop {
   uint32_t CasualtiesOfTwin(uint64_t key) const;
   void ReturnDeposit(Order& order);
   void Refuse(Time now, Order& order, bool still_trying);
-  void Forward(Time now, Order& order, wire::Message&& message);
+  void Forward(Time now, Order& order, frame::Reply& reply);
 
   // order_faults.cc
-  static wire::RankerFault FaultOf(const wire::Reply& reply);
+  static wire::RankerFault FaultOf(const frame::Reply& reply);
   // Counts a reply for or against its host. Returns whether it has set it aside, and asked another host.
-  bool Doubts(Time now, Order& order, Peer& host, wire::Reply& reply);
+  bool Doubts(Time now, Order& order, Peer& host, frame::Reply& reply);
   // For the reply that is passed on. It tells against the hosts that had a fault, unless it has one too.
-  void JudgeFaults(Time now, Order& order, const Peer& host, const wire::Reply& reply);
+  void JudgeFaults(Time now, Order& order, const Peer& host, const frame::Reply& reply);
   // The order has been closed.
   void AnswerAsDoubted(Time now, Order& order);
 
   // order_handoff.cc
   // For a final answer that has a `resume`. False if no second host is worth it, and the answer is to go up.
-  bool HandOff(Time now, Order& order, const Peer& first, wire::Message& message);
-  void OnSecondReply(Time now, Order& order, Peer& host, wire::Message&& message);
+  bool HandOff(Time now, Order& order, const Peer& first, frame::Reply& reply);
+  void OnSecondReply(Time now, Order& order, Peer& host, frame::Reply& reply);
   // The order has been closed.
   void AnswerAsHeld(Time now, Order& order, v1::Explanation::Stop why);
 

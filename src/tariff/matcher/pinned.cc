@@ -6,7 +6,7 @@ namespace tariff {
 namespace {
 
 std::optional<Match> MatchTail(Time now, std::span<const PoolView> pools, const ProductView& product,
-                               const wire::Work& work, const Match& first, const Splits::Head& head,
+                               const frame::Work& work, const Match& first, const Splits::Head& head,
                                int depth) {
   const auto split = std::ranges::find(head.onward, depth, &Splits::Split::depth);
   if (split == head.onward.end() || !Has(product.catalog().enabled(), depth)) return std::nullopt;
@@ -30,31 +30,31 @@ std::optional<Match> MatchTail(Time now, std::span<const PoolView> pools, const 
 }
 
 // A host that lacks the depth runs as many of its stages as it can, in half of the time.
-void AddHandoff(Time now, std::span<const PoolView> pools, const ProductView& product, const wire::Work& work,
-                Duration time_left, Match& match) {
+void AddHandoff(Time now, std::span<const PoolView> pools, const ProductView& product,
+                const frame::Work& work, Duration time_left, Match& match) {
   const Stock& stock = *product.On(match.pool);
   const HostView& host = pools[match.pool].hosts[match.host];
   if (Has(stock.depths, match.depth) || !host.resumes) return;
   const std::vector<Splits::Head>& heads = product.pipeline->splits().heads();
-  wire::Handoff terms;
+  frame::Handoff terms;
   Compute longest;
   for (const Splits::Head& head : heads) {
     const bool sold = Holds(stock.resumable, head.scorers) &&
                       MatchTail(now, pools, product, work, match, head, match.depth);
-    terms.add_worth(sold ? 1 : 0);
+    terms.worth.push_back(sold ? 1 : 0);
     if (sold)
       longest = std::max(longest, CostOf(head.stages, stock.ItemCosts(product.catalog(), work), stock.call));
   }
   if (longest == Compute{}) return;
-  terms.set_reserved_us(time_left.count() / 2);
+  terms.reserved = time_left / 2;
   match.cost = longest / host.speed;
-  match.handoff = std::make_shared<wire::Handoff>(std::move(terms));
+  match.handoff = std::make_shared<frame::Handoff>(std::move(terms));
 }
 
 }  // namespace
 
 std::optional<Match> MatchAtDepth(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                  const wire::Work& work, Duration time_left, int depth) {
+                                  const frame::Work& work, Duration time_left, int depth) {
   std::optional<Match> best;
   float best_ms = 0;
   std::array<Compute, kMaxDepths> costs{};
@@ -78,9 +78,9 @@ std::optional<Match> MatchAtDepth(Time now, std::span<const PoolView> pools, con
 }
 
 std::optional<Match> MatchSecondAtDepth(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                        const wire::Work& work, const Match& first, int depth) {
-  return MatchTail(now, pools, product, work, first, product.pipeline->splits().heads()[work.resume().head()],
-                   depth);
+                                        const frame::Work& work, const Match& first, int depth) {
+  return MatchTail(now, pools, product, work, first,
+                   product.pipeline->splits().heads()[work.tail->resume().head()], depth);
 }
 
 }  // namespace tariff

@@ -15,13 +15,13 @@ constexpr double kMeanIsQuicker = 3;
 constexpr double kLeastRate = 1e-5;
 
 // Each spans a factor of two, and 1 is in the middle.
-size_t BandOf(const wire::Work& work) {
+size_t BandOf(const frame::Work& work) {
   constexpr float kLast = CrewNeed::kBands - 1;
-  return static_cast<size_t>(work.value() > 0 ? std::clamp(kLast / 2 - std::log2(work.value()), 0.F, kLast)
-                                              : kLast);
+  return static_cast<size_t>(
+      work.bid.value > 0 ? std::clamp(kLast / 2 - std::log2(work.bid.value), 0.F, kLast) : kLast);
 }
 
-Compute BaselineOn(const Catalog& catalog, const Stock& stock, const wire::Work& work) {
+Compute BaselineOn(const Catalog& catalog, const Stock& stock, const frame::Work& work) {
   std::array<Compute, kMaxDepths> costs{};
   stock.Costs(catalog, work, costs);
   return costs[kBaseline];
@@ -29,20 +29,21 @@ Compute BaselineOn(const Catalog& catalog, const Stock& stock, const wire::Work&
 
 }  // namespace
 
-void PoolNeeds::OnRequest(Time now, const Pipeline& product, const wire::Work& work) {
+void PoolNeeds::OnRequest(Time now, const Pipeline& product, const frame::Work& work) {
   Demand& demand = demands_[product.product()];
   demand.requests[BandOf(work)].Add(now, {1});
   for (int scorer = 0; scorer < product.catalog().scorer_count(); ++scorer)
-    demand.item_costs[scorer].Add(now, {work.item_cost_us(scorer)});
+    demand.item_costs[scorer].Add(now, {work.bid.item_cost_us[scorer]});
 }
 
-void PoolNeeds::TakeBack(Time then, ProductId product, const wire::Work& work, float part) {
+void PoolNeeds::TakeBack(Time then, ProductId product, const frame::Work& work, float part) {
   const auto known = demands_.find(product);
   if (known == demands_.end()) return;
   Demand& demand = known->second;
   demand.requests[BandOf(work)].TakeBack(then, {part});
-  for (int scorer = 0; scorer < std::min<int>(work.item_cost_us_size(), kMaxScorers); ++scorer)
-    demand.item_costs[scorer].TakeBack(then, {part * work.item_cost_us(scorer)});
+  for (int scorer = 0; scorer < std::min(static_cast<int>(work.bid.item_cost_us.size()), kMaxScorers);
+       ++scorer)
+    demand.item_costs[scorer].TakeBack(then, {part * work.bid.item_cost_us[scorer]});
 }
 
 void PoolNeeds::Survey(Time now, std::span<const ProductView> products) {
@@ -74,12 +75,12 @@ PoolNeeds::Demand PoolNeeds::Idle(const Catalog& catalog) {
 
 std::vector<CrewNeed> PoolNeeds::Of(std::span<const ProductView> products) const {
   std::vector<CrewNeed> needs;
-  wire::Work usual;
+  frame::Work usual;
   for (const ProductView& product : products) {
     const auto known = demands_.find(product.pipeline->product());
     const Demand demand =
         known != demands_.end() && known->second.rate > 0 ? known->second : Idle(product.catalog());
-    usual.mutable_item_cost_us()->Assign(demand.item_cost_us.begin(), demand.item_cost_us.end());
+    usual.bid.item_cost_us.assign(demand.item_cost_us.begin(), demand.item_cost_us.end());
     CrewNeed need{.pools = {}, .by_value = demand.by_value, .lasting = demand.mean_rate / demand.rate};
     for (const Stock& stock : product.stocks) {
       const double cost_ms = BaselineOn(product.catalog(), stock, usual).amount;

@@ -15,9 +15,9 @@ namespace tariff {
 // whose need went by what it was sent would stay starved.
 class PoolNeeds {
  public:
-  void OnRequest(Time now, const Pipeline& product, const wire::Work& work);
+  void OnRequest(Time now, const Pipeline& product, const frame::Work& work);
   // No budget would have let this `part` of a request run, which came `then`.
-  void TakeBack(Time then, ProductId product, const wire::Work& work, float part);
+  void TakeBack(Time then, ProductId product, const frame::Work& work, float part);
   // Call it a few times a second.
   void Survey(Time now, std::span<const ProductView> products);
   // Of the products that have hosts.

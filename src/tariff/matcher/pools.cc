@@ -228,32 +228,32 @@ void Pools::Restock() {
   }
 }
 
-void Pools::OnLoad(Time now, HostId id, const wire::HostLoad& load, uint64_t spent_us) {
+void Pools::OnLoad(Time now, HostId id, const frame::HostLoad& load, uint64_t spent_us) {
   Host& host = At(id);
   pools_[host.pool].spend.Add(spent_us);
-  host.cell_price = {Sane(load.cell_price(), 1e25F)};
-  const auto index = by_layout_.find(load.layout());
+  host.cell_price = {Sane(load.matcher_price.amount, 1e25F)};
+  const auto index = by_layout_.find(load.layout);
   if (index == by_layout_.end()) return;
   ProductView& product = products_[index->second];
   const size_t at = product.OffsetOf(host.pool);
   if (at == product.size()) return;
   Stock& stock = product[at];
-  SetFailing(now, stock, host.place, load.failing_depths() & ~(DepthSet{1} << kBaseline));
+  SetFailing(now, stock, host.place, load.failing_depths & ~(DepthSet{1} << kBaseline));
   Figures& figures = figures_[index->second][at];
   const int scorers = figures.scorers;
-  if (load.pace_size() != scorers ||
-      !std::ranges::all_of(load.pace(), [](float pace) { return pace > 1e-12F && pace < 1e12F; })) {
+  if (std::ssize(load.pace) != scorers ||
+      !std::ranges::all_of(load.pace, [](float pace) { return pace > 1e-12F && pace < 1e12F; })) {
     return;
   }
   const size_t width = figures.width();
   figures.surveyed = false;
   figures.stated.resize(pools_[host.pool].hosts.size() * width);
   for (int scorer = 0; scorer < scorers; ++scorer) {
-    figures.stated[host.place * width + scorer] = load.pace(scorer);
+    figures.stated[host.place * width + scorer] = load.pace[scorer];
     figures.stated[host.place * width + scorers + scorer] =
-        scorer < load.call_ms_size() ? Sane(load.call_ms(scorer), 1e4F) : 0;
+        scorer < std::ssize(load.call_ms) ? Sane(load.call_ms[scorer], 1e4F) : 0;
   }
-  figures.stated[host.place * width + width - 1] = Sane(load.baseline_call_ms(), 1e4F);
+  figures.stated[host.place * width + width - 1] = Sane(load.baseline_call_ms, 1e4F);
   if (host.GoesBy(figures.product)) View(id).speed = figures.SpeedAt(host.place, stock);
 }
 

@@ -43,7 +43,7 @@ class Pools {
   void Link(Time now, HostId id, Peer& peer);
   void Unlink(HostId id) { At(id).peer = nullptr; }
   // `spent_us` is its lane time since its last load.
-  void OnLoad(Time now, HostId id, const wire::HostLoad& load, uint64_t spent_us);
+  void OnLoad(Time now, HostId id, const frame::HostLoad& load, uint64_t spent_us);
   // Counts work against a host, and towards its pool's deadline.
   void Charge(Time now, const Match& match, const Pipeline& pipeline);
   // Works out each pool's paces and starting price from its hosts'. A few times a second is enough.

@@ -29,15 +29,15 @@ class PricedMarket final : public Market {
   }
 
   std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
-                              const wire::Work& work, Duration time_left) override {
+                              const frame::Work& work, Duration time_left) override {
     return Choose(now, pools, product, work, time_left, nullptr);
   }
   std::optional<Match> ChooseWarm(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                  const wire::Work& work, Duration time_left, Affinity& affinity) override {
+                                  const frame::Work& work, Duration time_left, Affinity& affinity) override {
     return Choose(now, pools, product, work, time_left, &affinity);
   }
   std::optional<Match> ChooseSecond(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                    const wire::Work& work, Duration time_left, const Match& first, int held,
+                                    const frame::Work& work, Duration time_left, const Match& first, int held,
                                     Affinity* affinity) override;
   void OnRejection(const Match& match) override {
     if (match.counted && prices_.Has(match.pool)) prices_.SetOf(match.pool).loop.TakeBack(match.sample);
@@ -46,16 +46,16 @@ class PricedMarket final : public Market {
 
  private:
   std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
-                              const wire::Work& work, Duration time_left, Affinity* affinity);
+                              const frame::Work& work, Duration time_left, Affinity* affinity);
   // Takes up a request. Returns its prices.
-  Prices::Set& Begin(const ProductView& product, const wire::Work& work);
+  Prices::Set& Begin(const ProductView& product, const frame::Work& work);
   // Then, once the prices have moved. `affinity` may be null. Returns what handoffs need to know.
   HandoffMarket::Request Quote(Time now, std::span<const PoolView> pools, const ProductView& product,
-                               const wire::Work& work, Duration time_left, const Affinity* affinity);
+                               const frame::Work& work, Duration time_left, const Affinity* affinity);
   // Takes that host's costs and worths in hand, for a request that is routed by key.
   void TakeWarm(const Stock& stock, int host);
   void TellLaterWorth(const Match& match, ScorerSet done, Affinity& affinity) const;
-  void Seed(std::span<const PoolView> pools, const ProductView& product, const wire::Work& work);
+  void Seed(std::span<const PoolView> pools, const ProductView& product, const frame::Work& work);
   // A baseline runs first, so on a host with a tight plan it would waste the work that is nearly done there.
   // Such a host counts as busy for longer, by a deadline of the one lane that the baseline takes.
   static Time FreeAt(Time now, const PoolView& pool, const HostView& host) {
@@ -74,12 +74,12 @@ class PricedMarket final : public Market {
   // A backlog includes debts and optional work, which hold up no baseline. So one that would wait long goes
   // to the shortest queue, which is also the one that it was admitted by.
   void JoinShortestQueue(Time now, std::span<const PoolView> pools, const ProductView& product,
-                         const wire::Work& work, Duration time_left, Bargain& best);
+                         const frame::Work& work, Duration time_left, Bargain& best);
 
   Worth MostWorth(DepthSet depths) const;
   // Tells the prices what the request would buy, on any class, as they all move together.
   uint32_t Sample(Time now, std::span<const PoolView> pools, const ProductView& product, const Match& match,
-                  const wire::Work& work, Duration time_left);
+                  const frame::Work& work, Duration time_left);
 
   // The fleet's.
   Duration deadline_{};
@@ -101,10 +101,12 @@ class PricedMarket final : public Market {
 };
 
 // Without a plan, the first request with any worth sets the scale.
-void PricedMarket::Seed(std::span<const PoolView> pools, const ProductView& product, const wire::Work& work) {
+void PricedMarket::Seed(std::span<const PoolView> pools, const ProductView& product,
+                        const frame::Work& work) {
   product.stocks.front().Costs(product.catalog(), work, costs_);
   Price hint;
-  for (int depth = 1; depth < work.gain_size(); ++depth) hint = std::max(hint, worth_[depth] / costs_[depth]);
+  for (int depth = 1; depth < std::ssize(work.bid.gain); ++depth)
+    hint = std::max(hint, worth_[depth] / costs_[depth]);
   loop_->Seed(pools, hint);
 }
 
@@ -184,7 +186,7 @@ void PricedMarket::Ask(Time now, const PoolView& pool, const Stock& stock, int o
 }
 
 void PricedMarket::JoinShortestQueue(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                     const wire::Work& work, Duration time_left, Bargain& best) {
+                                     const frame::Work& work, Duration time_left, Bargain& best) {
   const PoolView& pool = pools[best.match.pool];
   const HostView& host = pool.hosts[best.match.host];
   const float wait_ms = host.overdrawn ? host.PacedWaitMs(now) : host.BaselineWaitMs(now);
@@ -208,7 +210,7 @@ Worth PricedMarket::MostWorth(DepthSet depths) const {
 // The winning host alone would hide the steps that only another class has, or is good at. The prices would
 // then see only the demand that already pays them, and rise for ever.
 uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const ProductView& product,
-                              const Match& match, const wire::Work& work, Duration time_left) {
+                              const Match& match, const frame::Work& work, Duration time_left) {
   if (!loop_->seeded()) return 0;
   const Catalog& catalog = product.catalog();
   const auto fitting = [&](const Stock& stock, int host) {
@@ -252,18 +254,18 @@ uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const P
   return loop_->OnSample(match.pool, least, ConcaveHull(worth_, costs, own | elsewhere, worth_[cheapest]));
 }
 
-Prices::Set& PricedMarket::Begin(const ProductView& product, const wire::Work& work) {
+Prices::Set& PricedMarket::Begin(const ProductView& product, const frame::Work& work) {
   Prices::Set& set = prices_.SetOf(product.stocks.front().pool);
   loop_ = &set.loop;
   catalog_ = &product.catalog();
   depth_count_ = catalog_->depth_count();
   worth_[kBaseline] = {};
-  for (int depth = 1; depth < depth_count_; ++depth) worth_[depth] = {work.value() * work.gain(depth)};
+  for (int depth = 1; depth < depth_count_; ++depth) worth_[depth] = {work.bid.value * work.bid.gain[depth]};
   return set;
 }
 
 HandoffMarket::Request PricedMarket::Quote(Time now, std::span<const PoolView> pools,
-                                           const ProductView& product, const wire::Work& work,
+                                           const ProductView& product, const frame::Work& work,
                                            Duration time_left, const Affinity* affinity) {
   keyed_ = affinity != nullptr;
   if (!keyed_) return {pools, &product, &work, loop_, worth_, time_left, deadline_};
@@ -290,7 +292,7 @@ void PricedMarket::TellLaterWorth(const Match& match, ScorerSet done, Affinity& 
 }
 
 std::optional<Match> PricedMarket::ChooseSecond(Time now, std::span<const PoolView> pools,
-                                                const ProductView& product, const wire::Work& work,
+                                                const ProductView& product, const frame::Work& work,
                                                 Duration time_left, const Match& first, int held,
                                                 Affinity* affinity) {
   Begin(product, work);
@@ -299,12 +301,12 @@ std::optional<Match> PricedMarket::ChooseSecond(Time now, std::span<const PoolVi
   if (!match) return match;
   loop_->OnMatch(now, match->pool);
   if (affinity != nullptr)
-    TellLaterWorth(*match, product.pipeline->splits().heads()[work.resume().head()].scorers, *affinity);
+    TellLaterWorth(*match, product.pipeline->splits().heads()[work.tail->resume().head()].scorers, *affinity);
   return match;
 }
 
 std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> pools,
-                                          const ProductView& product, const wire::Work& work,
+                                          const ProductView& product, const frame::Work& work,
                                           Duration time_left, Affinity* affinity) {
   if (product.stocks.empty()) return std::nullopt;
   Prices::Set& set = Begin(product, work);
@@ -312,10 +314,10 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   if (!loop_->seeded()) Seed(pools, product, work);
   // Work has a horizon once it has been sent to a host. It is then no more demand, and is shown only the
   // hosts that it may still try.
-  const bool again = work.horizon() > 0;
+  const bool again = work.terms.horizon > 0;
   if (!again) loop_->Advance(now, pools, deadline_);
   // A judge's stage follows the depth on the same host.
-  hands_off_ = product.gains_by_handoff && !work.study().judge();
+  hands_off_ = product.gains_by_handoff && !work.bid.study->judge();
   const HandoffMarket::Request request = Quote(now, pools, product, work, time_left, affinity);
   if (hands_off_) handoffs_.Begin(now, request);
 
@@ -342,7 +344,7 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   if (best.match.depth == kBaseline) JoinShortestQueue(now, pools, product, work, time_left, best);
   if (best.reserved_ms > 0) best.match.handoff = handoffs_.TermsOf(best);
   if (affinity != nullptr) TellLaterWorth(best.match, 0, *affinity);
-  if (work.request().explain()) {
+  if (work.request.explain) {
     const DepthSet held = product.On(best.match.pool)->DepthsOn(best.match.host);
     best.match.lacks_the_best = MostWorth(catalog.enabled()) > MostWorth(held);
   }

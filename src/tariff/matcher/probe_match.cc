@@ -18,7 +18,7 @@ bool IsTight(std::span<const PoolView> pools, const Match& match, Duration time_
 }
 
 std::optional<Match> MatchProbe(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                const wire::Work& work, Duration time_left) {
+                                const frame::Work& work, Duration time_left) {
   std::optional<Match> best;
   std::pair<float, Compute> best_by;
   std::array<Compute, kMaxDepths> costs{};

@@ -14,6 +14,6 @@ namespace tariff {
 bool IsTight(std::span<const PoolView> pools, const Match& match, Duration time_left);
 // The baseline on the least busy host that only its run time rules out.
 std::optional<Match> MatchProbe(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                const wire::Work& work, Duration time_left);
+                                const frame::Work& work, Duration time_left);
 
 }  // namespace tariff

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/container/flat_hash_set.h"
+#include "tariff/frame/host_load.h"
 #include "tariff/matcher/ceilings.h"
 
 namespace tariff {
@@ -103,15 +104,15 @@ void Roster::Refresh(Time now, const Peer& peer) {
   if (const auto place = places_.find(peer.link); place != places_.end()) Refresh(now, place->second);
 }
 
-void Roster::OnReply(Time now, const Peer& peer, const wire::Reply& reply) {
+void Roster::OnReply(Time now, const Peer& peer, const frame::Reply& reply) {
   const auto place = places_.find(peer.link);
   if (place == places_.end()) return;
   RankerRecord& ranker = At(place->second).ranker;
-  if (reply.has_answer()) {
+  if (reply.outcome.answer) {
     ranker.OnAnswer();
     answered_at_ = now;
   }
-  if (reply.refusal().reason() != v1::Refusal::RANKER_FAILED) return;
+  if (!reply.outcome.refusal || reply.outcome.refusal->reason != v1::Refusal::RANKER_FAILED) return;
   // The requests may be at fault, unless another host has answered one that this one failed, or none answers
   // anything. Once it is benched, those that stand in for it do answer.
   if (peer.suspect_until != kNever && !ranker.Failing(now)) ranker.ExcuseBefore(answered_at_);
@@ -163,7 +164,12 @@ void Roster::OnScorers(Time now, Peer& peer) {
     market_.Link(now, At(place->second).id, peer);
 }
 
-void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::HostLoad& load) {
+void Roster::OnBeat(Time now, const Peer& peer) {
+  const frame::HostLoad load = frame::LoadOf(peer.beat.host());
+  OnLoad(now, peer, peer.beat.received(), &load);
+}
+
+void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const frame::HostLoad* load) {
   const auto found = places_.find(peer.link);
   if (found == places_.end()) return;
   const auto [pool, offset] = found->second;
@@ -178,24 +184,30 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
   // Only a version that the host stands on counts: one that has just started may hold an older one.
   member.version = std::max(member.version, peer.version);
   if (peer.version >= snapshot_->version()) member.up_to_date_at = now;
-  const uint64_t spent_us = load.spent_us() - std::min(load.spent_us(), member.spent_us.value_or(UINT64_MAX));
+  if (load == nullptr) {
+    Refresh(now, found->second);
+    member.unread.OnRead(received);
+    return host.NoteUnread(now, member.unread.size());
+  }
+  member.short_of_cores = load->short_of_cores;
+  const uint64_t spent_us = load->spent_us - std::min(load->spent_us, member.spent_us.value_or(UINT64_MAX));
   if (member.own) pools_[pool].spend.Add(spent_us);
   const Compute spent{static_cast<float>(spent_us) * 1e-3F};
   member.busy.Add(now, spent);
   if (spent_us > 0) member.slowness.OnWork();
-  member.spent_us = load.spent_us();
-  market_.OnLoad(now, member.id, load, member.own ? spent_us : 0);
+  member.spent_us = load->spent_us;
+  market_.OnLoad(now, member.id, *load, member.own ? spent_us : 0);
   Refresh(now, found->second);
   if (host.rate <= 0) return;
 
   member.unread.OnRead(received);
-  host.free_at = host.baselines_done_at = now + FromMillis(Sane(load.blocked_ms(), 1e3F));
+  host.free_at = host.baselines_done_at = now + FromMillis(Sane(load->blocked_ms, 1e3F));
   host.baselines_paid_at = member.lead.OnSpend(now, spent, host.rate);
-  host.tight_until = now + FromMillis(Sane(load.tight_ms(), 1e6F));
-  host.overdrawn = load.overdrawn() > 0.5F;
+  host.tight_until = now + FromMillis(Sane(load->tight_ms, 1e6F));
+  host.overdrawn = load->overdrawn > 0.5F;
   host.free_at +=
-      FromMillis(Sane(load.overdrawn(), 1) * Millis(std::min(snapshot_->deadline() / 2, kDebtRepaid)));
-  host.Charge(now, {Sane(load.backlog_ms(), 1e6F)}, {Sane(load.baseline_ms(), 1e6F)});
+      FromMillis(Sane(load->overdrawn, 1) * Millis(std::min(snapshot_->deadline() / 2, kDebtRepaid)));
+  host.Charge(now, {Sane(load->backlog.amount, 1e6F)}, {Sane(load->baseline_backlog.amount, 1e6F)});
   host.Charge(now, member.unread.cost(), member.unread.baseline_cost());
   host.NoteUnread(now, member.unread.size());
 }

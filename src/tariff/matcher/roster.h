@@ -75,8 +75,16 @@ class Roster {
   // Its ranker has changed them. It joins another pool.
   void OnScorers(Time now, Peer& peer);
   void Leave(Time now, const Peer& peer);
-  void OnLoad(Time now, const Peer& peer, uint64_t received, const wire::HostLoad& load);
-  void OnReply(Time now, const Peer& peer, const wire::Reply& reply);
+  // With each reply or beat. Without a `load` the last one stands, with the work that has been charged since.
+  void OnLoad(Time now, const Peer& peer, uint64_t received, const frame::HostLoad* load);
+  // That of its latest beat.
+  void OnBeat(Time now, const Peer& peer);
+  // As its last load said.
+  bool IsShortOfCores(LinkId link) const {
+    const std::optional<Place> place = PlaceOf(link);
+    return place && At(*place).short_of_cores;
+  }
+  void OnReply(Time now, const Peer& peer, const frame::Reply& reply);
   // Its beat or its health has changed.
   void Refresh(Time now, const Peer& peer);
 
@@ -145,6 +153,7 @@ class Roster {
     float usual_faults = 0;
     Time usual_until = kLongAgo;
     std::optional<uint64_t> spent_us;
+    bool short_of_cores = false;
     // By all work, as the host states it, and by the baselines that it was sent.
     BusyLanes busy;
     BusyLanes baselines;

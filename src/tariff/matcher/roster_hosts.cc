@@ -74,7 +74,7 @@ void Roster::Enrol(Time now, Peer& peer, bool own) {
   ++revision_;
   rolled_at_ = kLongAgo;
   Settle(now, {index, offset});
-  OnLoad(now, peer, peer.beat.received(), peer.beat.host());
+  OnBeat(now, peer);
 }
 
 void Roster::Settle(Time now, Place place) {

@@ -6,7 +6,7 @@
 namespace tariff {
 
 std::optional<Match> MatchSoonest(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                  const wire::Work& work, Duration time_left, float longest_wait_ms,
+                                  const frame::Work& work, Duration time_left, float longest_wait_ms,
                                   Wait by) {
   std::optional<Match> best;
   float best_ms = 0;
@@ -31,7 +31,7 @@ std::optional<Match> MatchSoonest(Time now, std::span<const PoolView> pools, con
 }
 
 std::optional<Match> MatchLeaving(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                  const wire::Work& work, Duration time_left) {
+                                  const frame::Work& work, Duration time_left) {
   const float short_ms =
       Millis(std::min(Rhythm::For(product.pipeline->deadline()).patience / 2, time_left / 4));
   for (const Stock& stock : product.stocks) {
@@ -46,7 +46,7 @@ std::optional<Match> MatchLeaving(Time now, std::span<const PoolView> pools, con
 }
 
 std::optional<Match> Packer::Match(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                   const wire::Work& work, Duration time_left) {
+                                   const frame::Work& work, Duration time_left) {
   if (const Stock* stock = product.On(pool_); stock != nullptr && host_ < std::ssize(pools[pool_].hosts)) {
     std::array<Compute, kMaxDepths> costs{};
     stock->Costs(product.catalog(), work, costs);

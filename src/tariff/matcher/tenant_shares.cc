@@ -30,7 +30,7 @@ constexpr float kStallTimes = 4;
 constexpr Compute kMostStalls{2000};
 constexpr float kUnitsOfStalls = 4;
 
-float Stated(const google::protobuf::Map<std::string, float>& figures, const std::string& tenant) {
+float Stated(const google::protobuf::Map<std::string, float>& figures, std::string_view tenant) {
   const auto found = figures.find(tenant);
   return found != figures.end() && found->second > 0 ? found->second : 0;
 }
@@ -83,7 +83,7 @@ void TenantShares::Survey(Time now, const Snapshot& snapshot, float lanes, bool 
 
 bool TenantShares::has_load() const { return !load_.tenants().empty() && load_.all() >= kNoRequests; }
 
-TenantShares::Verdict TenantShares::Judge(Time now, const std::string& tenant, float value) {
+TenantShares::Verdict TenantShares::Judge(Time now, std::string_view tenant, float value) {
   ++use_.requests;
   const auto found = tenant.empty() ? accounts_.end() : accounts_.find(tenant);
   if (found == accounts_.end()) return Verdict::kAnyDepth;
@@ -101,7 +101,7 @@ TenantShares::Verdict TenantShares::Judge(Time now, const std::string& tenant, f
   return account.debt > rank ? Verdict::kBaselineOnly : Verdict::kAnyDepth;
 }
 
-void TenantShares::Charge(const std::string& tenant, Compute cost, Compute baseline) {
+void TenantShares::Charge(std::string_view tenant, Compute cost, Compute baseline) {
   use_.spent += cost;
   const auto found = tenant.empty() ? accounts_.end() : accounts_.find(tenant);
   if (found == accounts_.end()) return;
@@ -111,12 +111,12 @@ void TenantShares::Charge(const std::string& tenant, Compute cost, Compute basel
   account.Owe(cost, baseline);
 }
 
-void TenantShares::OnUnmet(const std::string& tenant, Compute more) {
+void TenantShares::OnUnmet(std::string_view tenant, Compute more) {
   use_.unmet += more;
   if (const auto found = accounts_.find(tenant); found != accounts_.end()) found->second.use.unmet += more;
 }
 
-void TenantShares::Settle(const std::string& tenant, Compute more, Compute more_baseline) {
+void TenantShares::Settle(std::string_view tenant, Compute more, Compute more_baseline) {
   use_.spent += more;
   const auto found = tenant.empty() ? accounts_.end() : accounts_.find(tenant);
   if (found == accounts_.end()) return;

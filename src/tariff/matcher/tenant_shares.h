@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
+#include <string_view>
 
 #include "tariff/mesh/value_ranks.h"
 #include "tariff/policy/snapshot.h"
@@ -26,13 +28,13 @@ class TenantShares {
   // Whether the policy has shares, and requests have come of late.
   bool has_load() const;
   // A `tenant` is as in `Work`, and may be empty.
-  Verdict Judge(Time now, const std::string& tenant, float value);
+  Verdict Judge(Time now, std::string_view tenant, float value);
   // By the forecast. `baseline` is a part of `cost`.
-  void Charge(const std::string& tenant, Compute cost, Compute baseline);
+  void Charge(std::string_view tenant, Compute cost, Compute baseline);
   // The request would have taken this much more, had lane time been free.
-  void OnUnmet(const std::string& tenant, Compute more);
+  void OnUnmet(std::string_view tenant, Compute more);
   // Corrects a charge by what a host measured.
-  void Settle(const std::string& tenant, Compute more, Compute more_baseline);
+  void Settle(std::string_view tenant, Compute more, Compute more_baseline);
 
  private:
   struct Use {
@@ -65,7 +67,7 @@ class TenantShares {
     Use use;
   };
 
-  std::map<std::string, Account> accounts_;
+  std::map<std::string, Account, std::less<>> accounts_;
   // By all, since the last survey.
   Use use_;
   wire::TenantLoad load_;

@@ -10,26 +10,26 @@ namespace {
 
 // A host that has the time for the depth of the request's trial, and holds it or hands it off.
 std::optional<Match> MatchTrial(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                const wire::Work& work, Duration time_left) {
-  const std::optional<int> depth = AssignedDepth(*product.pipeline, work);
+                                const frame::Work& work, Duration time_left) {
+  const std::optional<int> depth = AssignedDepth(*product.pipeline, work.bid);
   std::optional<Match> match =
       depth ? MatchAtDepth(now, pools, product, work, time_left, *depth) : std::nullopt;
   if (!match) return match;
   const HostView& host = pools[match->pool].hosts[match->host];
-  if (match->handoff) time_left -= Duration(match->handoff->reserved_us());
+  if (match->handoff) time_left -= match->handoff->reserved;
   const bool held = match->handoff || Has(product.On(match->pool)->DepthsOn(match->host), match->depth);
   return held && match->cost * host.speed <= host.MostCost(time_left, host.BacklogMs(now)) ? match
                                                                                            : std::nullopt;
 }
 
 // Under a rollout, an arm's pin has replaced the gains. The shadow needs those that it would have had.
-std::optional<wire::Work> Unpinned(const Pipeline& pipeline, const wire::Work& work) {
-  const wire::Study& study = work.study();
-  if (!pipeline.staged() || study.common_gain_size() != work.gain_size()) return std::nullopt;
-  wire::Work unpinned = work;
-  *unpinned.mutable_gain() = study.common_gain();
-  OfferOnly(pipeline.catalog(), pipeline.SeenBy(study.candidate()).enabled(), unpinned);
-  Conform(pipeline.catalog(), unpinned);
+std::optional<frame::Work> Unpinned(const Pipeline& pipeline, const frame::Work& work) {
+  const wire::Study& study = *work.bid.study;
+  if (!pipeline.staged() || study.common_gain_size() != std::ssize(work.bid.gain)) return std::nullopt;
+  frame::Work unpinned = work;
+  unpinned.bid.gain.assign(study.common_gain().begin(), study.common_gain().end());
+  OfferOnly(pipeline.catalog(), pipeline.SeenBy(study.candidate()).enabled(), unpinned.bid);
+  Conform(pipeline.catalog(), unpinned.bid, unpinned.terms.fixed_depth);
   return unpinned;
 }
 
@@ -53,7 +53,7 @@ void Trader::Survey(std::span<const PoolView> pools) {
 }
 
 std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> pools,
-                                            const ProductView& product, const wire::Work& work,
+                                            const ProductView& product, const frame::Work& work,
                                             Duration time_left, Affinity* affinity) {
   if (std::ranges::any_of(pools, [](const PoolView& pool) { return pool.leaving > 0; })) {
     if (const std::optional<Match> match = MatchLeaving(now, pools, product, work, time_left))
@@ -63,7 +63,7 @@ std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> 
     return affinity != nullptr ? market_->ChooseWarm(now, pools, product, work, time_left, *affinity)
                                : market_->Choose(now, pools, product, work, time_left);
   };
-  const std::optional<int> pinned = PinnedDepth(*product.pipeline, work);
+  const std::optional<int> pinned = PinnedDepth(*product.pipeline, work.bid);
   const std::optional<Match> tried = MatchTrial(now, pools, product, work, time_left);
   if (tried && (pinned || !tried->handoff)) return Trade{*tried, std::nullopt};
   const std::optional<Match> match =
@@ -73,7 +73,7 @@ std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> 
   if (!match) return std::nullopt;
   Trade trade{*match, std::nullopt};
   if (!pinned || !product.pipeline->shadow()) return trade;
-  const std::optional<wire::Work> unpinned = Unpinned(*product.pipeline, work);
+  const std::optional<frame::Work> unpinned = Unpinned(*product.pipeline, work);
   if (const std::optional<Match> would =
           market_->Choose(now, shadow_, product, unpinned ? *unpinned : work, time_left)) {
     HostView& host = shadow_[would->pool].hosts[would->host];
@@ -86,12 +86,12 @@ std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> 
 }
 
 std::optional<Match> Trader::ChooseSecond(Time now, std::span<const PoolView> pools,
-                                          const ProductView& product, const wire::Work& work,
+                                          const ProductView& product, const frame::Work& work,
                                           Duration time_left, const Match& first, int held,
                                           Affinity* affinity) {
-  const std::optional<int> assigned = AssignedDepth(*product.pipeline, work);
+  const std::optional<int> assigned = AssignedDepth(*product.pipeline, work.bid);
   const std::optional<int> pinned =
-      first.fixed && assigned == first.depth ? assigned : PinnedDepth(*product.pipeline, work);
+      first.fixed && assigned == first.depth ? assigned : PinnedDepth(*product.pipeline, work.bid);
   return pinned ? MatchSecondAtDepth(now, pools, product, work, first, *pinned)
                 : market_->ChooseSecond(now, pools, product, work, time_left, first, held, affinity);
 }

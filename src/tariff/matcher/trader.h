@@ -22,10 +22,10 @@ class Trader {
   void Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools,
              std::span<const ProductView> products);
   std::optional<Trade> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
-                              const wire::Work& work, Duration time_left, Affinity* affinity = nullptr);
+                              const frame::Work& work, Duration time_left, Affinity* affinity = nullptr);
   // As in Market.
   std::optional<Match> ChooseSecond(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                    const wire::Work& work, Duration time_left, const Match& first, int held,
+                                    const frame::Work& work, Duration time_left, const Match& first, int held,
                                     Affinity* affinity);
   // Lets the shadow's hosts come and go with the real ones.
   void Survey(std::span<const PoolView> pools);

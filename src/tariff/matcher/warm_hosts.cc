@@ -28,8 +28,8 @@ constexpr Duration kLapse = std::chrono::seconds(30);
 constexpr int kFiledAtOnce = 32;
 
 // Hosts' figures cross a socket.
-bool WasWarm(const wire::Reply& reply, int scorer) {
-  return scorer < reply.warm_cost_size() && reply.warm_cost(scorer) > 0 && reply.warm_cost(scorer) <= 1;
+bool WasWarm(const frame::Reply& reply, int scorer) {
+  return scorer < std::ssize(reply.warm_cost) && reply.warm_cost[scorer] > 0 && reply.warm_cost[scorer] <= 1;
 }
 
 Visit::Run RunOf(Time now, const Match& match, LinkId link, ScorerSet scorers, const ScorerShares& saving) {
@@ -40,13 +40,21 @@ Visit::Run RunOf(Time now, const Match& match, LinkId link, ScorerSet scorers, c
           static_cast<uint16_t>(scorers)};
 }
 
+// Only a load names the host's layout. Without one, the depth's name must match its number.
+bool FollowsLayout(const frame::Reply& reply, const Catalog& catalog) {
+  if (reply.depth >= catalog.depths().size()) return false;
+  return reply.load ? reply.load->layout == catalog.layout()
+                    : reply.outcome.answer->depth == catalog.depths()[reply.depth].name;
+}
+
 // Those that the answering host has run itself.
-std::span<const Stage> OwnStages(const Pipeline& pipeline, const Order& order, const wire::Reply& reply) {
+std::span<const Stage> OwnStages(const Pipeline& pipeline, const Order& order, const frame::Reply& reply) {
   const std::vector<Splits::Head>& heads = pipeline.splits().heads();
-  const std::span<const Stage> all = pipeline.catalog().depths()[reply.depth()].stages;
+  const std::span<const Stage> all = pipeline.catalog().depths()[reply.depth].stages;
   if (order.held)
-    return all.subspan(std::min(heads[order.message.work().resume().head()].stages.size(), all.size()));
-  if (reply.has_resume() && reply.resume().head() < heads.size()) return heads[reply.resume().head()].stages;
+    return all.subspan(std::min(heads[order.work.tail->resume().head()].stages.size(), all.size()));
+  if (reply.tail->has_resume() && reply.tail->resume().head() < heads.size())
+    return heads[reply.tail->resume().head()].stages;
   return all;
 }
 
@@ -101,14 +109,15 @@ void WarmHosts::FileInherited() {
 Affinity* WarmHosts::Recall(Time now, Order& order, const ProductView& product) {
   const bool counted = std::exchange(order.affinity, 0) != 0;
   // A gateway routes by key only on some matcher's word, which is now likely to have been its predecessor's.
-  if (now < inherited_at_ + kWindow && order.message.work().affinity() != 0) {
+  if (now < inherited_at_ + kWindow && order.work.entry.affinity != 0) {
     Product& known = products_[order.layout];
     if (!std::exchange(known.saves, true))
       std::tie(known.saved, known.warm_at) = std::pair(kPriorSaving, now);
   }
   const auto found = products_.empty() ? products_.end() : products_.find(order.layout);
   if (found == products_.end() || !found->second.saves) return nullptr;
-  const uint64_t hash = AffinityOf(order.message.work().request(), order.product);
+  const uint64_t hash =
+      AffinityOf(order.work.request.affinity_key, order.work.request.user_id, order.product);
   if (hash == 0) return nullptr;
   if (!bequests_.empty()) FileInherited();
   // Another layout numbers the scorers otherwise.
@@ -137,17 +146,17 @@ Affinity* WarmHosts::Recall(Time now, Order& order, const ProductView& product) 
 }
 
 void WarmHosts::OnMatch(Time now, Order& order, const ProductView& product) {
-  wire::Work& work = *order.message.mutable_work();
-  work.set_affinity(order.affinity);
-  work.clear_warm_chance();
-  work.clear_later_worth();
+  frame::Work& work = order.work;
+  work.entry.affinity = order.affinity;
+  work.terms.warm_chance.clear();
+  work.terms.later_worth.clear();
   if (order.affinity == 0) return;
   const Match& match = order.trade.match;
   const int scorers = product.catalog().scorer_count();
   if (const Affinity::Host* host = affinity_.On(match.pool, match.host))
-    work.mutable_warm_chance()->Add(host->chance.begin(), host->chance.begin() + scorers);
+    work.terms.warm_chance.assign(host->chance.begin(), host->chance.begin() + scorers);
   if (std::ranges::any_of(affinity_.later_worth, [](float worth) { return worth > 0; }))
-    work.mutable_later_worth()->Add(affinity_.later_worth.begin(), affinity_.later_worth.end());
+    work.terms.later_worth = affinity_.later_worth;
 
   const LinkId link = pools_.HostOf(match).link;
   Visit& visit = visits_.Of(order.affinity);
@@ -167,17 +176,17 @@ void WarmHosts::OnMatch(Time now, Order& order, const ProductView& product) {
 }
 
 void WarmHosts::LearnSaving(Time now, const Order& order, const Stock& stock, std::span<const Stage> stages,
-                            const wire::Reply& reply) {
+                            const frame::Reply& reply) {
   Product& known = products_[order.layout];
   Cache& cache = known.caches[pools_.views()[stock.pool].key];
   Compute cold;
   Compute saved;
   for (const auto [scorer, items] : stages) {
-    const Compute cost{order.message.work().item_cost_us(scorer) * 1e-3F * stock.pace[scorer] *
+    const Compute cost{order.work.bid.item_cost_us[scorer] * 1e-3F * stock.pace[scorer] *
                        static_cast<float>(items)};
     cold += cost + stock.call[scorer];
     if (!WasWarm(reply, scorer)) continue;
-    const float saving = 1 - reply.warm_cost(scorer);
+    const float saving = 1 - reply.warm_cost[scorer];
     saved += cost * saving;
     cache.count[scorer] = std::min(cache.count[scorer] + 1, 1 / kSavingStep);
     cache.saving[scorer] = std::lerp(cache.saving[scorer], saving, 1 / cache.count[scorer]);
@@ -190,17 +199,17 @@ void WarmHosts::LearnSaving(Time now, const Order& order, const Stock& stock, st
   saved_ms_ += saved.amount;
 }
 
-void WarmHosts::Learn(Time now, const Order& order, LinkId host, const wire::Reply& reply) {
+void WarmHosts::Learn(Time now, const Order& order, LinkId host, const frame::Reply& reply) {
   const Match& match = order.trade.match;
   const ProductView* product = pools_.WithLayout(order.layout);
   if (product == nullptr) return;
   const size_t at = product->OffsetOf(match.pool);
   // An earlier attempt may have answered, or a host with another layout.
   if (at == product->size() || !pools_.IsAt(host, match.pool, match.host) ||
-      reply.load().layout() != order.layout || reply.depth() >= product->catalog().depths().size())
+      !FollowsLayout(reply, product->catalog()))
     return;
   const std::span<const Stage> stages = OwnStages(*product->pipeline, order, reply);
-  if (!reply.warm_cost().empty()) LearnSaving(now, order, (*product)[at], stages, reply);
+  if (!reply.warm_cost.empty()) LearnSaving(now, order, (*product)[at], stages, reply);
   const auto found = products_.find(order.layout);
   if (found == products_.end() || order.affinity == 0) return;
   Cache& cache = found->second.caches[pools_.views()[match.pool].key];

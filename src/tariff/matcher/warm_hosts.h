@@ -29,8 +29,8 @@ class WarmHosts {
   // After Recall, once the order has its trade. Tells its work what to expect.
   void OnMatch(Time now, Order& order, const ProductView& product);
   // A final answer, from any host that the order was sent to.
-  void OnAnswer(Time now, const Order& order, LinkId host, const wire::Reply& reply) {
-    if (order.affinity != 0 || !reply.warm_cost().empty()) Learn(now, order, host, reply);
+  void OnAnswer(Time now, const Order& order, LinkId host, const frame::Reply& reply) {
+    if (order.affinity != 0 || !reply.warm_cost.empty()) Learn(now, order, host, reply);
   }
   // From a host that has moved here, and has that place.
   void Inherit(Time now, LinkId host, const Match& place, wire::WarmKeys keys);
@@ -73,9 +73,9 @@ class WarmHosts {
   static void Count(Time now, Product& product, Visit& visit);
   // kNone if the run says nothing any more.
   HitRates::Age AgeOf(Time now, const Visit::Run& run, const ProductView& product) const;
-  void Learn(Time now, const Order& order, LinkId host, const wire::Reply& reply);
+  void Learn(Time now, const Order& order, LinkId host, const frame::Reply& reply);
   void LearnSaving(Time now, const Order& order, const Stock& stock, std::span<const Stage> stages,
-                   const wire::Reply& reply);
+                   const frame::Reply& reply);
 
   const Pools& pools_;
   // By layout, those that have lately had a warm stage.

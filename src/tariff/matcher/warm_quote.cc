@@ -113,7 +113,7 @@ void WarmQuotes::ListParts(const Request& request, const Stock& stock) {
   const float requests = 1 / (1 - request.affinity.returns);
   const auto add = [&](std::span<const Stage> stages, int depth, Worth head_charge) {
     const Compute cost = CostOf(stages, warm_items, stock.call);
-    const Worth worth{request.work.value() * request.work.gain(depth)};
+    const Worth worth{request.work.bid.value * request.work.bid.gain[depth]};
     parts.push_back({stages, depth, cost, (worth - head_charge - cold.price_ * cost) * requests});
   };
   for (int depth = 0; depth < catalog.depth_count(); ++depth) {
@@ -139,7 +139,7 @@ void WarmQuotes::Begin(Time now, const Request& request) {
   for (size_t at = 0; at < product.size(); ++at) FollowBacklogs(now, request, product[at].pool);
   for (size_t at = 0; at < product.size(); ++at) AddQuotes(request, product[at]);
   // An experiment's worths are made up, and say nothing of later requests.
-  if (request.work.study().holdout() || request.work.study().has_explored_depth()) return;
+  if (request.work.bid.study->holdout() || request.work.bid.study->has_explored_depth()) return;
   parts_.resize(request.pools.size());
   for (size_t at = 0; at < product.size(); ++at) ListParts(request, product[at]);
   Worth best{std::numeric_limits<float>::lowest()};

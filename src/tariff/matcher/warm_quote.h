@@ -69,7 +69,7 @@ class WarmQuotes {
   struct Request {
     std::span<const PoolView> pools;
     const ProductView& product;
-    const wire::Work& work;
+    const frame::Work& work;
     const PriceLoop& loop;
     const Affinity& affinity;
     Duration time_left{};

@@ -43,20 +43,22 @@ void DemandRecorder::Adopt(const Snapshot& snapshot) {
   });
 }
 
-void DemandRecorder::Count(const Pipeline& pipeline, const wire::Work& work, int weight) {
+void DemandRecorder::Count(const Pipeline& pipeline, const frame::Work& work, int weight) {
   Record* record = records_.Find(pipeline.product());
-  if (record == nullptr || work.entry_region() >= regions_.size()) return;
-  const DemandKey key = DemandKey::Of(
-      work.entry_region(), record->coarse ? Coarsened(pipeline.catalog(), work.segment()) : work.segment());
-  record->curves.Add(key, pipeline.catalog(), work, static_cast<float>(weight));
+  if (record == nullptr || work.entry.region >= regions_.size()) return;
+  const DemandKey key =
+      DemandKey::Of(work.entry.region,
+                    record->coarse ? Coarsened(pipeline.catalog(), work.entry.segment) : work.entry.segment);
+  record->curves.Add(key, pipeline.catalog(), work.bid, work.entry.time_left - work.attempt.margin,
+                     static_cast<float>(weight));
   record->counts[key.source()] += weight;
   record->turns_due = 2;
   count_ += weight;
 }
 
-void DemandRecorder::Discount(ProductId product, const wire::Work& work) {
-  if (Record* record = records_.Find(product); record != nullptr && work.entry_region() < regions_.size())
-    --record->counts[DemandKey::Of(work.entry_region(), work.segment()).source()];
+void DemandRecorder::Discount(ProductId product, const frame::Work& work) {
+  if (Record* record = records_.Find(product); record != nullptr && work.entry.region < regions_.size())
+    --record->counts[DemandKey::Of(work.entry.region, work.entry.segment).source()];
 }
 
 bool DemandRecorder::HasJumped(Duration period) const {

@@ -5,6 +5,7 @@
 
 #include "tariff/economy/demand.h"
 #include "tariff/economy/rota.h"
+#include "tariff/frame/types.h"
 #include "tariff/policy/snapshot.h"
 #include "tariff/wire/report.pb.h"
 
@@ -17,11 +18,11 @@ class DemandRecorder {
   // Comes first.
   void Adopt(const Snapshot& snapshot);
   // `work` follows the pipeline, which is one of the snapshot's, and its gains are already corrected.
-  void Add(const Pipeline& pipeline, const wire::Work& work) { Count(pipeline, work, 1); }
+  void Add(const Pipeline& pipeline, const frame::Work& work) { Count(pipeline, work, 1); }
   // Undoes an Add since the last Adopt or Flush.
-  void TakeBack(const Pipeline& pipeline, const wire::Work& work) { Count(pipeline, work, -1); }
+  void TakeBack(const Pipeline& pipeline, const frame::Work& work) { Count(pipeline, work, -1); }
   // Takes an earlier one off the next report's count. It stays in the curves.
-  void Discount(ProductId product, const wire::Work& work);
+  void Discount(ProductId product, const frame::Work& work);
   // Whether requests have come so much faster or slower over this `period` than over the last that the
   // planner should hear of it now, or did so only a few short periods ago.
   bool HasJumped(Duration period) const;
@@ -40,7 +41,7 @@ class DemandRecorder {
     int turns_due = 0;
   };
 
-  void Count(const Pipeline& pipeline, const wire::Work& work, int weight);
+  void Count(const Pipeline& pipeline, const frame::Work& work, int weight);
   bool IsJump(Duration period) const;
 
   std::vector<std::string> regions_;

@@ -29,7 +29,7 @@ void AddCosts(const Catalog& catalog, const v1::Measured& measured, nlohmann::or
 }
 
 void AddReasons(const Decision& decision, nlohmann::ordered_json& line) {
-  const wire::Study& study = decision.work.study();
+  const wire::Study& study = *decision.work.bid.study;
   line["model"] = study.model();
   line["holdout"] = study.holdout();
   if (study.candidate()) line["staged"] = true;
@@ -101,26 +101,28 @@ absl::StatusOr<std::shared_ptr<DecisionLog>> DecisionLog::Open(const fs::path& f
 }
 
 void DecisionLog::Write(const Decision& decision) {
-  const v1::RankRequest& request = decision.work.request();
+  const frame::Request& request = decision.work.request;
+  std::vector<double> features(request.features.size());
+  request.features.CopyTo(features.data());
   const v1::Answer& answer = decision.answer;
-  const wire::Study& study = decision.work.study();
+  const wire::Study& study = *decision.work.bid.study;
   const auto now = std::chrono::system_clock::now().time_since_epoch();
   nlohmann::ordered_json line = {{"format", kFormat},
                                  {"unix_ms", std::chrono::floor<std::chrono::milliseconds>(now).count()},
-                                 {"request_id", request.request_id()},
-                                 {"user_id", request.user_id()},
+                                 {"request_id", request.request_id},
+                                 {"user_id", request.user_id},
                                  {"product", decision.catalog.product()},
-                                 {"surface", request.surface()},
-                                 {"value", request.value()},
-                                 {"features", request.features()},
+                                 {"surface", request.surface},
+                                 {"value", request.value},
+                                 {"features", features},
                                  {"depth", answer.depth()},
                                  {"host", answer.host()},
                                  {"version", answer.version()},
                                  {"price", answer.price()},
                                  {"explored", study.has_explored_depth()},
-                                 {"retry", decision.work.retry()},
-                                 {"blind", decision.work.blind()}};
-  if (!request.traceparent().empty()) line["traceparent"] = request.traceparent();
+                                 {"retry", decision.work.attempt.retry},
+                                 {"blind", decision.work.bid.blind}};
+  if (!request.traceparent.empty()) line["traceparent"] = request.traceparent;
   if (answer.has_quality()) line["quality"] = answer.quality();
   if (answer.measured().has_baseline_quality())
     line["baseline_quality"] = answer.measured().baseline_quality();
@@ -131,8 +133,10 @@ void DecisionLog::Write(const Decision& decision) {
   }
   AddReasons(decision, line);
   if (!answer.shadow_depth().empty()) line["shadow_depth"] = answer.shadow_depth();
-  for (int depth = 0; depth < std::min(decision.work.gain_size(), decision.catalog.depth_count()); ++depth) {
-    line["estimated_gain"][decision.catalog.depths()[depth].name] = decision.work.gain(depth);
+  for (int depth = 0;
+       depth < std::min(static_cast<int>(decision.work.bid.gain.size()), decision.catalog.depth_count());
+       ++depth) {
+    line["estimated_gain"][decision.catalog.depths()[depth].name] = decision.work.bid.gain[depth];
   }
   lines_.Write(line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
 }

@@ -14,7 +14,7 @@ void LogShadow(const Decision& decision, Time& logged_at) {
   if (answer.shadow_depth().empty() || Now() < logged_at + std::chrono::seconds(1)) return;
   logged_at = Now();
   spdlog::info("shadow mode: request {} got {}, and Tariff would have chosen {}",
-               decision.work.request().request_id(), answer.depth(), answer.shadow_depth());
+               decision.work.request.request_id, answer.depth(), answer.shadow_depth());
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <cstdlib>
 
-#include "tariff/mesh/spares.h"
 #include "tariff/net/coming_replies.h"
 #include "tariff/net/frame_link.h"
 #include "tariff/net/frames.h"
@@ -38,17 +37,6 @@ struct Idle final : tariff::Role {
   void Collect(tariff::MetricSink& /*sink*/) const override {}
 };
 
-// Spares have held the earlier inputs, and must show nothing of them.
-bool ParsesAsIntoANewMessage(std::string_view bytes) {
-  tariff::wire::Message fresh;
-  tariff::wire::Message spare;
-  const bool parses = fresh.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
-  const bool alike = tariff::ParseIntoSpares(bytes, spare) == parses &&
-                     (!parses || spare.ShortDebugString() == fresh.ShortDebugString());
-  tariff::Recycle(spare);
-  return alike;
-}
-
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -59,10 +47,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   // A count of 0 would make a deframer look ahead no more.
   const Idle role;
-  if (!whole.empty() && (tariff::ExpectReplies(bytes, tariff::kMessageFrame, role) == 0 ||
-                         tariff::ExpectResponses(bytes, role) == 0))
+  if (!whole.empty() &&
+      (tariff::ExpectReplies(bytes, role) == 0 || tariff::ExpectResponses(bytes, role) == 0))
     std::abort();
-  if (!ParsesAsIntoANewMessage(bytes)) std::abort();
 
   for (const uint8_t type : {tariff::kSliceFrame, tariff::kStateFrame}) {
     uint64_t cells = 0;

@@ -3,7 +3,10 @@
 #include <numeric>
 
 #include "net/harness.h"
+#include "tariff/frame/codec.h"
+#include "tariff/net/frame_writer.h"
 #include "tariff/net/frames.h"
+#include "tariff/net/grpc_link.h"
 
 namespace tariff {
 namespace {
@@ -19,18 +22,17 @@ TEST(ComingReplies, AreEachToldOnceUnlessAReadSplitsThem) {
   std::vector<uint64_t> ids(100);
   std::iota(ids.begin(), ids.end(), 100);
   std::string bytes;
+  FrameWriter writer;
+  writer.SetPeerLayout(frame::kLayout);
   for (const uint64_t id : ids) {
-    wire::Message message;
-    message.mutable_work()->set_id(1);
-    AppendFrame(bytes, 1, message);
-    message.mutable_reply()->set_id(id);
-    AppendFrame(bytes, 1, message);
-    AppendFrame(bytes, 2, message);
+    writer.Append(bytes, frame::Cancel{.id = 1});
+    writer.Append(bytes, frame::Reply{.id = id});
+    AppendFrame(bytes, 2, "any other frame");
   }
   for (size_t split = 0; split < 100; ++split) {
     Expecter role;
     Deframer deframer(100);
-    const auto look_ahead = [&](std::string_view frames) { return ExpectReplies(frames, 1, role); };
+    const auto look_ahead = [&](std::string_view frames) { return ExpectReplies(frames, role); };
     for (const std::string& part : {bytes.substr(0, split), bytes.substr(split)})
       ASSERT_TRUE(deframer
                       .Feed(
@@ -44,10 +46,10 @@ TEST(ComingReplies, AreEachToldOnceUnlessAReadSplitsThem) {
 TEST(ComingReplies, GoByTagOnAStreamOfResponses) {
   std::string bytes;
   for (const uint64_t request_id : {0, 5}) {
-    v1::RankResponse response;
-    response.set_request_id(request_id);
-    response.set_tag(request_id + 1000);
-    AppendFrame(bytes, 0, response);
+    const frame::Response response{.tag = request_id + 1000, .request_id = request_id};
+    std::string body(1 + frame::Measure(response).value(), kFrameMark);
+    frame::Write(response, std::span(body).subspan(1));
+    AppendFrame(bytes, 0, body);
   }
   Expecter role;
   EXPECT_EQ(ExpectResponses(bytes, role), 2);

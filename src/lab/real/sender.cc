@@ -32,7 +32,7 @@ class Sender {
  private:
   void OnTimer(Time now);
   void Send(const Request& request);
-  void Finish(uint64_t serial, Time now, v1::RankResponse response);
+  void Finish(uint64_t serial, Time now, v1::RankResponse&& response);
   void GiveRows();
   void WatchForStall(Time now);
 
@@ -111,7 +111,7 @@ void Sender::Send(const Request& request) {
                 });
 }
 
-void Sender::Finish(uint64_t serial, Time now, v1::RankResponse response) {
+void Sender::Finish(uint64_t serial, Time now, v1::RankResponse&& response) {
   if (serial < first_open_) return;  // Run() has given it up
   std::optional<Request>& request = open_[serial - first_open_];
   if (response.has_error()) {

@@ -8,6 +8,9 @@
 #include "tariff/client/kind_ranks.h"
 #include "tariff/client/own_refusals.h"
 #include "tariff/client/thread_links.h"
+#include "tariff/frame/kept.h"
+#include "tariff/frame/messages.h"
+#include "tariff/frame/public_api.h"
 #include "tariff/mesh/dialer.h"
 #include "tariff/mesh/dispatcher.h"
 #include "tariff/mesh/far_links.h"
@@ -21,21 +24,25 @@ constexpr size_t kMaxOpen = 1'000'000;
 // Unread requests, which may keep a live gateway quiet for longer than its timeout.
 constexpr uint64_t kFlood = 500;
 
+// A response of this size is not reused.
+constexpr size_t kLargeBytes = 1 << 10;
+
 using Gateway = Gateways::Gateway;
 
 struct Request : OpenRequest {
-  void Hold(v1::RankResponse& response) {
-    response.set_request_id(held.request_id());
-    response.set_tag(held.tag());
-    response.clear_received();
-    response.clear_sent_us();
-    held.Swap(&response);
+  void Hold(frame::Response& response) {
+    held.Keep(std::move(response.outcome));
+    product_deadline = response.product_deadline;
   }
 
   Time deadline;
   Caller::Done done;
-  // An answer or a refusal: what to say if nothing better comes in time.
-  v1::RankResponse held;
+  // The user's own.
+  uint64_t tag = 0;
+  Duration product_deadline{};
+  // A report of outcomes travels as a message, in place of the call, and is answered by one.
+  std::unique_ptr<wire::Message> report;
+  std::unique_ptr<v1::Reported> reported;
   Caller::Charger charger;
   Charge held_memory;
   // Of its value, from 0 to 1, once a gateway that sheds has been considered: among all, and among its kind.
@@ -48,7 +55,23 @@ struct Request : OpenRequest {
   // How many copies were sent before that, and whether a gateway has refused one of them.
   size_t countable_copies = 0;
   bool counted = false;
+  // What to say if nothing better comes in time.
+  frame::Kept<frame::Outcome> held;
+  frame::Kept<frame::Call, 96> call;
 };
+
+void Pack(v1::RankRequest& request, uint64_t key, Request& open) {
+  std::string scratch;
+  frame::Call& call = open.call;
+  call = frame::TakeCall(request, scratch);
+  call.attempt.id = open.id;
+  call.attempt.key = key;
+  call.provisional = call.stamped = call.timed = true;
+  open.call.Own();
+  if (!request.has_report()) return;
+  open.report = std::make_unique<wire::Message>();
+  open.report->mutable_call()->set_allocated_report(request.release_report());
+}
 
 class CallerRole final : public Caller, private Dispatcher::Hop {
  public:
@@ -63,6 +86,7 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   void OnOpen(Time now, LinkId link, const Credential& peer) override;
   void OnClose(Time now, LinkId link) override;
   void OnMessage(Time now, LinkId link, wire::Message&& message) override;
+  void OnFrame(Time now, LinkId link, frame::Any frame) override;
   void OnState(Time /*now*/, LinkId /*link*/, SnapshotPtr /*snapshot*/) override {}
   Time NextWake() const override { return std::min({dispatcher_.NextWake(), ping_at_, dialer_.NextWake()}); }
   void OnWake(Time now) override;
@@ -109,7 +133,13 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   bool HasTriedAnotherThread(const Request& request, const Gateway& gateway) const;
   bool Believed(const Gateway& gateway) const;
   void OnPulse(Time now, Gateway& gateway, const v1::RankResponse& response);
-  void OnResponse(Time now, Gateway& gateway, v1::RankResponse& response);
+  void OnHeard(Time now, Gateway& gateway, std::optional<Time> sent_at, uint64_t received);
+  void OnResponse(Time now, Gateway& gateway, frame::Response& response);
+  // For the first answer, if it is provisional.
+  void HoldBaseline(Time now, Request& request, const Gateway& gateway);
+  void ExplainRefusal(Time now, Request& request, frame::Refusal& refusal, bool stated);
+  // Calls `done`.
+  void HandOverOutcome(Time now, Request& request, const frame::Response& response);
   // Why a request that nobody refused has no answer.
   v1::Refusal::Reason Lacking(Time now, const Request& request) const;
   // `message` may bring a place or refusals along.
@@ -142,6 +172,8 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   int region_in_use_ = -1;
   Time ping_at_ = kNever;
   Time ran_at_ = kLongAgo;
+  // The last one that was handed over, for the room in its lists. Null while `done` has it.
+  std::unique_ptr<v1::RankResponse> spare_response_;
 };
 
 void CallerRole::Start(Time now) {
@@ -224,19 +256,14 @@ uint64_t CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done
     std::tie(shortest_timeout_, shortest_at_) = std::pair(allowed, now);
   open.waits = true;
   open.done = std::move(done);
-  open.held.set_request_id(request.request_id());
-  open.held.set_tag(request.tag());
+  open.tag = request.tag();
   ranks_.Add(static_cast<float>(request.value()));
-  request.set_tag(open.id);
-  request.set_provisional(true);
-  request.set_ping(false);
-  request.set_copy_key(std::exchange(next_key_, keys_.Next()));
-  *open.message.mutable_call() = std::move(request);
+  Pack(request, std::exchange(next_key_, keys_.Next()), open);
   const uint64_t id = open.id;
   if (stated == Duration::zero()) {
-    open.held.set_error("no time is left: the timeout and time_left_us must be above 0");
+    open.held.error = "no time is left: the timeout and time_left_us must be above 0";
   } else if (deadline <= now) {
-    open.held.mutable_refusal();
+    open.held.refusal = frame::Refusal{};
   } else if (dispatcher_.requests().size() > kMaxOpen) {
     open.reason = v1::Refusal::TOO_MANY_REQUESTS;
   } else {
@@ -250,12 +277,12 @@ uint64_t CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done
 bool CallerRole::Admits(Time now, Request& request, const Gateway& gateway) {
   const bool binds = gateway.backlog.Binds(now, gateway);
   if (gateway.shed_share == 0 && !binds) return true;
-  const v1::RankRequest& call = request.message.call();
-  if (!request.rank) request.rank = ranks_.Of(static_cast<float>(call.value()));
+  const frame::Request& call = request.call.request;
+  if (!request.rank) request.rank = ranks_.Of(static_cast<float>(call.value));
   if (binds && !gateway.backlog.Admits(gateway, request.timeout, *request.rank)) return false;
   if (!gateway.shed_shares) return *request.rank >= gateway.shed_share;
   for (const v1::ShedShares::Kind& kind : gateway.shed_shares->kinds()) {
-    if (kind.product() != call.product() || kind.surface() != call.surface()) continue;
+    if (kind.product() != call.product || kind.surface() != call.surface) continue;
     if (!request.rank_in_kind) request.rank_in_kind = kind_ranks_.Add(call);
     return *request.rank_in_kind >= kind.share();
   }
@@ -281,7 +308,8 @@ Upstream* CallerRole::Choose(Time now, OpenRequest& open) {
       Admits(now, request, *next))
     return next;
   // A gateway tries other cells and regions itself, so only its own trouble is worth another gateway.
-  const bool cut_off = request.held.refusal().gateway_cut_off() && request.attempts.size() == 1;
+  const bool cut_off =
+      request.held.refusal && request.held.refusal->gateway_cut_off && request.attempts.size() == 1;
   const bool its_own = cut_off || MayPass(request.reason) || request.reason == v1::Refusal::TOO_MANY_REQUESTS;
   if (!its_own) return nullptr;
   bool shed = false;
@@ -310,36 +338,60 @@ bool CallerRole::Send(Time now, OpenRequest& open, Upstream& gateway) {
   const bool may_bounce = first && trip < dispatcher_.RhythmOf(open).pulse && gateways_.several();
   if (first) hand_over_.OnWay(gateway.way(), static_cast<Gateway&>(gateway).WayToRoom(now));
   if (first) region_in_use_ = gateway.region;
-  v1::RankRequest& call = *open.message.mutable_call();
+  auto& request = static_cast<Request&>(open);
+  frame::Call& call = request.call;
   // A gateway that sheds is slow for its queues, which may have grown since the trip was measured.
   const bool queues = static_cast<Gateway&>(gateway).shed_share > 0;
   const Duration time_left = open.due - now - (queues ? trip : gateway.clock.UnchargedTrip());
-  call.set_time_left_us(std::max<int64_t>(1, (time_left - HopMargin(time_left)).count()));
-  call.set_sent_us(Stamp(now));
-  call.set_margin_us(std::max(gateway.lateness.get(), HandOver::WithBaseline(time_left)).count());
-  call.set_may_bounce(may_bounce);
-  call.set_duplicate(!first);
-  auto& request = static_cast<Request&>(open);
-  call.set_refused_before(request.refused);
+  call.attempt.time_left = std::max(Duration(1), time_left - HopMargin(time_left));
+  call.attempt.sent_at = now;
+  call.attempt.margin = std::max(gateway.lateness.get(), HandOver::WithBaseline(time_left));
+  call.attempt.may_bounce = may_bounce;
+  call.attempt.retry = !first;
+  call.attempt.casualties = open.casualties();
+  call.refused_before = request.refused;
   request.countable_copies += request.refused ? 0 : 1;
-  call.set_casualties(open.casualties());
-  network_.SendCopy(gateway.link, open.message);
+  if (request.report) {
+    wire::Message message = frame::ToMessage(&call);
+    message.MergeFrom(*request.report);
+    network_.Send(gateway.link, std::move(message));
+  } else {
+    network_.SendFrame(gateway.link, &call);
+  }
   return may_bounce;
+}
+
+void CallerRole::OnHeard(Time now, Gateway& gateway, std::optional<Time> sent_at, uint64_t received) {
+  if (sent_at) {
+    // A busy caller's timers are seldom due, but its messages show each stall. Batching is none.
+    const Duration waited = gateway.clock.Observe(now, Stamp(*sent_at));
+    hand_over_.OnStall(now, std::min(waited, now - std::exchange(ran_at_, now)) - rhythm().batch);
+  }
+  gateway.loss = network_.Loss(gateway.link);
+  dispatcher_.OnHeard(now, gateway, received, gateway.stated_lag);
+  gateway.backlog.OnHeard(now, gateway, gateway.shed_share > 0, dispatcher_.deadline());
+}
+
+void CallerRole::OnFrame(Time now, LinkId link, frame::Any frame) {
+  Gateway* gateway = gateways_.Find(link);
+  frame::Response** response = std::get_if<frame::Response*>(&frame);
+  if (gateway == nullptr || response == nullptr) return;
+  OnHeard(now, *gateway, (*response)->sent_at, (*response)->received);
+  OnResponse(now, *gateway, **response);
 }
 
 void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   Gateway* gateway = gateways_.Find(link);
   if (gateway == nullptr || !message.has_response()) return;
   v1::RankResponse& response = *message.mutable_response();
-  if (response.has_sent_us()) {
-    // A busy caller's timers are seldom due, but its messages show each stall. Batching is none.
-    const Duration waited = gateway->clock.Observe(now, response.sent_us());
-    hand_over_.OnStall(now, std::min(waited, now - std::exchange(ran_at_, now)) - rhythm().batch);
-  }
-  gateway->loss = network_.Loss(link);
-  dispatcher_.OnHeard(now, *gateway, response.received(), gateway->stated_lag);
-  gateway->backlog.OnHeard(now, *gateway, gateway->shed_share > 0, dispatcher_.deadline());
-  response.has_pulse() ? OnPulse(now, *gateway, response) : OnResponse(now, *gateway, response);
+  frame::Response view = frame::TakeResponse(response);
+  OnHeard(now, *gateway, view.sent_at, view.received);
+  if (response.has_pulse()) return OnPulse(now, *gateway, response);
+  OpenRequest* request = response.has_reported() ? dispatcher_.requests().Find(view.tag) : nullptr;
+  if (const Attempt* attempt = request != nullptr ? request->On(link) : nullptr;
+      attempt != nullptr && attempt->open())
+    static_cast<Request*>(request)->reported.reset(response.release_reported());
+  OnResponse(now, *gateway, view);
 }
 
 // A gateway that is cut off keeps an old policy. The one that counts is that of the gateways in use.
@@ -388,42 +440,49 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
   }
 }
 
-void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& response) {
-  auto* request = static_cast<Request*>(dispatcher_.requests().Find(response.tag()));
+void CallerRole::OnResponse(Time now, Gateway& gateway, frame::Response& response) {
+  auto* request = static_cast<Request*>(dispatcher_.requests().Find(response.tag));
   const Attempt* attempt = request != nullptr ? request->On(gateway.link) : nullptr;
-  if (request == nullptr && response.has_refusal()) own_refusals_.OnLateRefusal(response.tag());
+  const std::optional<frame::Refusal>& refusal = response.outcome.refusal;
+  if (request == nullptr && refusal) own_refusals_.OnLateRefusal(response.tag);
   if (attempt == nullptr) return;
-  if (response.has_refusal() && attempt < request->attempts.data() + request->countable_copies)
-    request->counted = true;
+  if (refusal && attempt < request->attempts.data() + request->countable_copies) request->counted = true;
   if (!attempt->open()) {
     // A final answer that has crossed its cancel is at least as deep as the baseline.
-    if (request->answered() && response.has_answer() && !response.provisional()) request->Hold(response);
+    if (request->answered() && response.outcome.answer && !response.provisional) request->Hold(response);
     return;
   }
-  if (response.has_refusal()) {
+  if (refusal) {
     using enum Dispatcher::Refused;
     request->refused = true;
-    if (!request->answered()) *request->held.mutable_refusal() = response.refusal();
-    const v1::Refusal& refusal = response.refusal();
-    request->queues_full = request->queues_full || refusal.queues_full();
-    const v1::Refusal::Reason reason =
-        refusal.queues_full() ? v1::Refusal::OVER_HARD_LIMIT : refusal.reason();
-    const bool bounced = refusal.gateway_cut_off() && reason == v1::Refusal::OVER_HARD_LIMIT;
+    if (!request->answered()) request->held.Keep(response.outcome);
+    request->queues_full = request->queues_full || refusal->queues_full;
+    const v1::Refusal::Reason reason = refusal->queues_full ? v1::Refusal::OVER_HARD_LIMIT : refusal->reason;
+    const bool bounced = refusal->gateway_cut_off && reason == v1::Refusal::OVER_HARD_LIMIT;
     return dispatcher_.OnRefusal(now, gateway, request->id, reason, bounced ? kBounced : kFinally,
-                                 response.casualties());
+                                 refusal->casualties);
   }
-  if (dispatcher_.OnAnswer(now, gateway, request->id, response.provisional()) == nullptr) return;
+  if (dispatcher_.OnAnswer(now, gateway, request->id, response.provisional) == nullptr) return;
+  if (!response.provisional && (response.outcome.answer || response.outcome.error)) {
+    const std::unique_ptr<OpenRequest> closed = dispatcher_.Close(*request);
+    return HandOverOutcome(now, *request, response);
+  }
   request->Hold(response);
-  if (!request->held.provisional()) return dispatcher_.Finish(now, *request);
-  request->held.clear_provisional();
-  std::optional<Charge> memory = request->charger ? request->charger(request->held.answer()) : Charge();
+  response.provisional && request->held.answer ? HoldBaseline(now, *request, gateway)
+                                               : dispatcher_.Finish(now, *request);
+}
+
+void CallerRole::HoldBaseline(Time now, Request& request, const Gateway& gateway) {
+  frame::Answer& baseline = *request.held.answer;
+  std::optional<Charge> memory = request.charger ? request.charger(baseline) : Charge();
   // It is handed over only if the final answer fails to come.
-  if (v1::Answer& baseline = *request->held.mutable_answer(); baseline.has_explanation())
-    baseline.mutable_explanation()->set_stop(memory ? v1::Explanation::FAILURE : v1::Explanation::PRESSURE);
-  if (!memory) return dispatcher_.Finish(now, *request);
-  request->held_memory = *std::move(memory);
-  const Time early = request->deadline - HandOver::WithBaseline(request->timeout - gateway.way());
-  if (early < request->due) dispatcher_.requests().SetDue(*request, early);
+  if (baseline.tail->has_explanation())
+    baseline.tail.Edit().mutable_explanation()->set_stop(memory ? v1::Explanation::FAILURE
+                                                                : v1::Explanation::PRESSURE);
+  if (!memory) return dispatcher_.Finish(now, request);
+  request.held_memory = *std::move(memory);
+  const Time early = request.deadline - HandOver::WithBaseline(request.timeout - gateway.way());
+  if (early < request.due) dispatcher_.requests().SetDue(request, early);
 }
 
 v1::Refusal::Reason CallerRole::Lacking(Time now, const Request& request) const {
@@ -451,22 +510,45 @@ v1::Refusal::Reason CallerRole::Lacking(Time now, const Request& request) const 
 
 void CallerRole::Finish(Time now, OpenRequest& open) {
   auto& request = static_cast<Request&>(open);
-  if (request.held.outcome_case() == v1::RankResponse::OUTCOME_NOT_SET || request.held.has_refusal()) {
-    const bool unexplained = !request.held.has_refusal() && request.reason == v1::Refusal::NO_TIME;
-    if (request.queues_full && request.reason == v1::Refusal::OVER_HARD_LIMIT)
-      request.reason = v1::Refusal::NO_TIME;
-    request.held.mutable_refusal()->set_reason(unexplained ? Lacking(now, request) : request.reason);
-    const v1::Refusal::Reason reason = request.held.refusal().reason();
-    if (request.countable_copies == 0) {
-      own_refusals_.Add(reason, 1);
-      if (const v1::RankRequest& call = request.message.call();
-          product_deadlines_->IsStaged(call.product()) && !call.has_report())
-        own_refusals_.AddStaged(call.product(), UserOf(call.user_id(), call.copy_key()));
-    } else if (!request.counted) {
-      own_refusals_.AddPending(request.id, reason);
-    }
+  frame::Response response{.product_deadline = request.product_deadline, .outcome = request.held};
+  frame::Outcome& outcome = response.outcome;
+  if (!outcome.answer && !outcome.error && !request.reported) {
+    const bool stated = outcome.refusal.has_value();
+    if (!stated) outcome.refusal = frame::Refusal{};
+    ExplainRefusal(now, request, *outcome.refusal, stated);
   }
-  request.done(now, std::move(request.held));
+  HandOverOutcome(now, request, response);
+}
+
+void CallerRole::ExplainRefusal(Time now, Request& request, frame::Refusal& refusal, bool stated) {
+  const bool unexplained = !stated && request.reason == v1::Refusal::NO_TIME;
+  if (request.queues_full && request.reason == v1::Refusal::OVER_HARD_LIMIT)
+    request.reason = v1::Refusal::NO_TIME;
+  refusal.reason = unexplained ? Lacking(now, request) : request.reason;
+  refusal.casualties = 0;
+  if (request.countable_copies == 0) {
+    own_refusals_.Add(refusal.reason, 1);
+    const std::string product(request.call.request.product);
+    if (product_deadlines_->IsStaged(product) && !request.report)
+      own_refusals_.AddStaged(product, UserOf(request.call.request.user_id, request.call.attempt.key));
+  } else if (!request.counted) {
+    own_refusals_.AddPending(request.id, refusal.reason);
+  }
+}
+
+void CallerRole::HandOverOutcome(Time now, Request& request, const frame::Response& response) {
+  std::unique_ptr<v1::RankResponse> given =
+      spare_response_ ? std::move(spare_response_) : std::make_unique<v1::RankResponse>();
+  Fill(response, *given);
+  given->set_request_id(request.call.request.request_id);
+  given->set_tag(request.tag);
+  given->clear_received();
+  given->clear_sent_us();
+  if (request.reported) given->set_allocated_reported(request.reported.release());
+  const std::optional<frame::Answer>& answer = response.outcome.answer;
+  const bool large = answer && answer->payload.size() + answer->items.size() >= kLargeBytes;
+  request.done(now, std::move(*given));
+  if (!large) spare_response_ = std::move(given);
 }
 
 void CallerRole::OnWake(Time now) {

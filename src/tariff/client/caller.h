@@ -30,7 +30,7 @@ class Caller : public Role {
   // Stops a request that is still open, whose `done` is then dropped.
   virtual void Cancel(uint64_t request) = 0;
   // Has the baseline of an open request charged while it is held. If that gives nothing, it is the answer.
-  using Charger = std::function<std::optional<Charge>(const v1::Answer&)>;
+  using Charger = std::function<std::optional<Charge>(const frame::Answer&)>;
   virtual void ChargeWith(uint64_t request, Charger charger) = 0;
   // These two are for the request that is to be ranked next. Its deadline runs at the gateway, so a distant
   // caller has its round trip there as well.

@@ -5,8 +5,8 @@
 
 #include "absl/container/node_hash_map.h"
 #include "tariff/economy/stable_hash.h"
+#include "tariff/frame/types.h"
 #include "tariff/mesh/value_ranks.h"
-#include "tariff/v1/ranking.pb.h"
 
 namespace tariff {
 
@@ -14,14 +14,14 @@ namespace tariff {
 class KindRanks {
  public:
   // Notes the request too.
-  float Add(const v1::RankRequest& request) {
+  float Add(const frame::Request& request) {
     uint64_t kind = 0;
-    Absorb(kind, request.product());
-    Absorb(kind, request.surface());
+    Absorb(kind, request.product);
+    Absorb(kind, request.surface);
     if (kinds_.size() > kMostKinds) kinds_.clear();
     ValueRanks& ranks = kinds_.try_emplace(kind, kind).first->second;
-    ranks.Add(static_cast<float>(request.value()));
-    return ranks.Of(static_cast<float>(request.value()));
+    ranks.Add(static_cast<float>(request.value));
+    return ranks.Of(static_cast<float>(request.value));
   }
 
  private:

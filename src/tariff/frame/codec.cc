@@ -383,6 +383,7 @@ TARIFF_FRAME(Reply);
 TARIFF_FRAME(Cancel);
 TARIFF_PART(Request);
 TARIFF_PART(Answer);
+TARIFF_PART(Outcome);
 
 absl::Status ParseAny(uint8_t type, std::string_view body, absl::FunctionRef<void(Any)> use) {
   const auto parse = [&]<class Frame>(std::type_identity<Frame> /*type*/) {

@@ -11,6 +11,14 @@ void Unpack(Packed<T> packed, google::protobuf::RepeatedField<T>& list) {
   packed.CopyTo(list.AddNAlreadyReserved(size));
 }
 
+// A smaller payload is copied sooner than an owner is allocated.
+constexpr size_t kLargeBytes = 4 << 10;
+
+void Take(std::string& payload, auto& view) {
+  view.bulk = MakeBulk(std::move(payload));
+  view.payload = *view.bulk;
+}
+
 bool Read(std::string_view bytes, google::protobuf::MessageLite& message) {
   return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
 }
@@ -111,6 +119,19 @@ Response ResponseOf(const v1::RankResponse& response) {
                             .queues_full = response.refusal().queues_full(),
                             .region = response.refusal().region()};
   }
+  return view;
+}
+
+Call TakeCall(v1::RankRequest& request, std::string& scratch) {
+  Call call = CallOf(request, scratch);
+  if (request.payload().size() >= kLargeBytes) Take(*request.mutable_payload(), call.request);
+  return call;
+}
+
+Response TakeResponse(v1::RankResponse& response) {
+  Response view = ResponseOf(response);
+  if (response.answer().payload().size() >= kLargeBytes)
+    Take(*response.mutable_answer()->mutable_payload(), *view.outcome.answer);
   return view;
 }
 

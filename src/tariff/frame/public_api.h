@@ -16,6 +16,9 @@ Answer ViewOf(const v1::Answer& answer);
 // Of a request that is neither a ping nor a report, and of a response to one.
 Call CallOf(const v1::RankRequest& request, std::string& scratch);
 Response ResponseOf(const v1::RankResponse& response);
+// The same, but a large payload moves from the message to the frame's bulk, so that it need not be copied.
+Call TakeCall(v1::RankRequest& request, std::string& scratch);
+Response TakeResponse(v1::RankResponse& response);
 
 // These reuse the message's memory, and clear all that it held. The first fails if a serialized part is
 // damaged.

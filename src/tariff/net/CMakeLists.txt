@@ -21,4 +21,3 @@ target_link_libraries(tariff_grpc_proto PUBLIC protobuf::libprotobuf)
 
 tariff_library(tariff_net tariff_disk tariff_mesh tariff_grpc_proto OpenSSL::SSL PkgConfig::nghttp2 ${HTTP_PARSER}
   ${LIBZ} PkgConfig::prometheus spdlog::spdlog absl::flat_hash_set Threads::Threads)
-set_source_files_properties(unread_items.cc PROPERTIES COMPILE_OPTIONS -fopenmp-simd)

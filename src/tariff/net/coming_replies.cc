@@ -1,34 +1,26 @@
 #include "tariff/net/coming_replies.h"
 
-#include <google/protobuf/wire_format_lite.h>
-
 #include <array>
+#include <cstring>
 
 #include "tariff/net/frames.h"
+#include "tariff/net/grpc_link.h"
 
 namespace tariff {
 namespace {
 
-using google::protobuf::internal::WireFormatLite;
-using google::protobuf::io::CodedInputStream;
-
 // Enough for their waits to overlap, and few enough to stay in the nearest cache.
-constexpr size_t kMostExpected = 24;
+constexpr size_t kMostExpected = 16;
 
-// Reads the next field's first number, which is its value or its length, if it is that field.
-bool Read(CodedInputStream& input, int field, WireFormatLite::WireType form, uint64_t& number) {
-  return input.ExpectTag(WireFormatLite::MakeTag(field, form)) && input.ReadVarint64(&number);
-}
-
-template <class ReadId>
-size_t Expect(std::string_view frames, uint8_t wanted, const Role& role, ReadId read) {
+// `find` gives the fixed frame in a body, or nothing.
+size_t Expect(std::string_view frames, const Role& role, auto find) {
   std::array<uint64_t, kMostExpected> ids;
   size_t count = 0;
   size_t seen = 0;
   ForEachWholeFrame(frames, [&](uint8_t type, std::string_view body) {
     ++seen;
-    CodedInputStream input(reinterpret_cast<const uint8_t*>(body.data()), static_cast<int>(body.size()));
-    if (type == wanted && read(input, ids[count])) ++count;
+    const std::string_view fixed = find(type, body);
+    if (fixed.size() >= sizeof(uint64_t)) std::memcpy(&ids[count++], fixed.data(), sizeof(uint64_t));
     return count < ids.size();
   });
   if (count > 0) role.Expect(std::span(ids).first(count));
@@ -37,17 +29,15 @@ size_t Expect(std::string_view frames, uint8_t wanted, const Role& role, ReadId 
 
 }  // namespace
 
-size_t ExpectReplies(std::string_view frames, uint8_t type, const Role& role) {
-  return Expect(frames, type, role, [](CodedInputStream& input, uint64_t& id) {
-    return Read(input, wire::Message::kReplyFieldNumber, WireFormatLite::WIRETYPE_LENGTH_DELIMITED, id) &&
-           Read(input, wire::Reply::kIdFieldNumber, WireFormatLite::WIRETYPE_VARINT, id);
+size_t ExpectReplies(std::string_view frames, const Role& role) {
+  return Expect(frames, role, [](uint8_t type, std::string_view body) {
+    return type == static_cast<uint8_t>(frame::Type::kReply) ? body : std::string_view();
   });
 }
 
 size_t ExpectResponses(std::string_view frames, const Role& role) {
-  return Expect(frames, /*wanted=*/0, role, [](CodedInputStream& input, uint64_t& id) {
-    Read(input, v1::RankResponse::kRequestIdFieldNumber, WireFormatLite::WIRETYPE_VARINT, id);
-    return Read(input, v1::RankResponse::kTagFieldNumber, WireFormatLite::WIRETYPE_VARINT, id);
+  return Expect(frames, role, [](uint8_t compressed, std::string_view body) {
+    return compressed == 0 && body.starts_with(kFrameMark) ? body.substr(1) : std::string_view();
   });
 }
 

@@ -8,11 +8,10 @@
 namespace tariff {
 
 // Both tell `role` which requests the first few of `frames` answer, and return how many frames they looked
-// at. They read only a frame's first fields, and pass over any that is not as Tariff writes it.
+// at. They read only a fixed frame's first field, and pass over all else.
 
-// For frames of this type that hold a `wire::Message`.
-size_t ExpectReplies(std::string_view frames, uint8_t type, const Role& role);
-// For a gRPC stream of `RankResponse`s.
+size_t ExpectReplies(std::string_view frames, const Role& role);
+// For a gRPC stream of responses.
 size_t ExpectResponses(std::string_view frames, const Role& role);
 
 }  // namespace tariff

@@ -2,33 +2,29 @@
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
-#include "tariff/mesh/spares.h"
+#include "absl/strings/str_split.h"
+#include "tariff/frame/codec.h"
+#include "tariff/frame/messages.h"
 #include "tariff/net/coming_replies.h"
 #include "tariff/net/frames.h"
 #include "tariff/net/log.h"
 #include "tariff/net/long_answers.h"
 #include "tariff/net/payload_cipher.h"
 #include "tariff/net/state_frames.h"
-#include "tariff/net/unread_items.h"
 #include "tariff/wire/notice.pb.h"
 
 namespace tariff {
 namespace {
 
-// A payload of this size travels in a frame of its own, so that no node parses or serializes it.
-constexpr size_t kDetachedBytes = 4 << 10;
-// From this size, it is encrypted only once on its way.
+// From this size, a payload is encrypted only once on its way.
 constexpr size_t kEncryptedBytes = 16 << 10;
 constexpr Duration kNewsPeriod = std::chrono::seconds(1);
 
 constexpr size_t kLargeAnswerBytes = 64 << 10;
 
-wire::Message RefusalInPlaceOf(const wire::Reply& answer) {
-  wire::Message message;
-  wire::Reply& reply = *message.mutable_reply() = answer;
-  reply.mutable_refusal()->set_reason(v1::Refusal::TOO_MANY_REQUESTS);
-  reply.clear_provisional();
-  return message;
+void RefuseInstead(frame::Reply& reply) {
+  reply.outcome = {.refusal = frame::Refusal{.reason = v1::Refusal::TOO_MANY_REQUESTS}};
+  reply.provisional = false;
 }
 
 class FrameLink final : public Link, Stream::Handler {
@@ -39,35 +35,19 @@ class FrameLink final : public Link, Stream::Handler {
   }
 
   void Send(const wire::Message& message) override {
-    if (!open_) return;
+    if (!open_ || frame::AsFrame(message, [this](frame::Any frame) { SendFrame(frame::AsConst(frame)); }))
+      return;
     if (message.has_hello()) {
       board_.roll().SetOwnName(message.hello().name());
       at_host_ = message.hello().kind() == wire::Hello::HOST;
       SendNotice("");
     }
-    long_answers_.Note(message);
-    answers_ = answers_ || message.has_work();
-    if (message.work().request().payload().size() < kDetachedBytes) {
-      return AppendFrame(stream_->Output(), kMessageFrame, message);
-    }
-    // The payload is sealed from where it lies, and the message is as it was before anyone looks.
-    wire::Work& work = *const_cast<wire::Message&>(message).mutable_work();
-    std::string& held = *work.mutable_request()->mutable_payload();
-    std::string payload = std::exchange(held, {});
-    const bool plain = work.payload_key().empty();
-    SendPayload(payload, *work.mutable_payload_key());
+    if (message.has_beat()) long_answers_.Note(message.beat());
     AppendFrame(stream_->Output(), kMessageFrame, message);
-    if (plain) work.clear_payload_key();
-    held = std::move(payload);
   }
 
-  void SendOwned(wire::Message&& message) override {
-    if (!open_) return;
-    if (Overflows(message.reply())) message = RefusalInPlaceOf(message.reply());
-    if (!message.has_reply() || !notice_.reads_parts() || !long_answers_.Wants(message.reply()))
-      return Send(message);
-    long_answers_.Add(std::move(message));
-    stream_->Output();
+  void SendFrame(frame::AnyConst frame) override {
+    if (open_) std::visit([this](const auto* one) { this->Put(*one); }, frame);
   }
 
   void SendState(const SnapshotPtr& snapshot) override {
@@ -91,34 +71,73 @@ class FrameLink final : public Link, Stream::Handler {
   }
 
  private:
+  // Only callers' links carry these.
+  void Put(const frame::Call& /*call*/) {}
+  void Put(const frame::Response& /*response*/) {}
+  void Put(const frame::Cancel& cancel) { writer_.Append(stream_->Output(), cancel); }
+
+  void Put(const frame::Work& work) {
+    answers_ = true;
+    const size_t bytes = work.request.payload.size() + work.request.candidates.value_or("").size();
+    if (tls_ && (bytes >= kEncryptedBytes || !work.payload_key.empty())) return PutBeside(work);
+    writer_.Append(stream_->Output(), work);
+  }
+
+  void PutBeside(frame::Work work) {
+    frame::Request& request = work.request;
+    const std::string_view candidates = request.candidates.value_or("");
+    std::string encrypted;
+    const std::string key = work.payload_key.empty() ? EncryptPayload(request.payload, candidates, encrypted)
+                                                     : std::string(work.payload_key);
+    if (key.empty()) return writer_.Append(stream_->Output(), work);
+    const size_t bytes = request.payload.size() + candidates.size();
+    AppendFrame(stream_->Output(), kBesideFrame,
+                writer_.fixed() ? absl::StrCat(bytes, " ", candidates.size()) : absl::StrCat(bytes));
+    stream_->WriteBeside(encrypted.empty() ? request.payload : encrypted);
+    if (encrypted.empty() && !candidates.empty()) stream_->WriteBeside(candidates);
+    work.payload_key = key;
+    request.payload = {};
+    if (request.candidates) request.candidates = "";
+    writer_.Append(stream_->Output(), work, candidates.size());
+  }
+
+  void Put(const frame::Reply& reply) {
+    if (reply.outcome.answer && Overflows(*reply.outcome.answer)) {
+      frame::Reply refusal = reply;
+      RefuseInstead(refusal);
+      return Put(refusal);
+    }
+    if (long_answers_.Wants(reply) && notice_.reads_parts()) {
+      long_answers_.Add(reply);
+      stream_->Output();
+      return;
+    }
+    long_answers_.Note(reply);
+    writer_.Append(stream_->Output(), reply);
+  }
+
   // A stream that holds too much is closed, which would end every request on it.
-  bool Overflows(const wire::Reply& reply) const {
-    const size_t bytes = reply.answer().payload().size() + ItemBytes(reply.answer());
+  bool Overflows(const frame::Answer& answer) const {
+    const size_t bytes = answer.payload.size() + answer.items.bytes().size();
     return bytes >= kLargeAnswerBytes &&
            stream_->Unsent() + long_answers_.bytes() + bytes > kMaxUnsentBytes - kMaxFrameBytes;
   }
 
-  // `key` is empty unless the payload is encrypted, or is here.
-  void SendPayload(std::string_view payload, std::string& key) {
-    std::string encrypted;
-    if (tls_ && key.empty() && payload.size() >= kEncryptedBytes) key = EncryptPayload(payload, encrypted);
-    if (tls_ && !key.empty()) {
-      AppendFrame(stream_->Output(), kBesideFrame, std::to_string(payload.size()));
-      return stream_->WriteBeside(encrypted.empty() ? payload : encrypted);
-    }
-    AppendFrameHeader(stream_->Output(), kPayloadFrame, payload.size());
-    stream_->Write(payload);
-  }
-
-  void AttachPayload(wire::Work& work) {
-    std::string payload = std::exchange(payload_, {});
-    if (at_host_ && !work.payload_key().empty() &&
-        !DecryptPayload(payload, std::exchange(*work.mutable_payload_key(), {}))) {
+  void AttachPayload(frame::Work& work) {
+    std::string bytes = std::exchange(payload_, {});
+    if (at_host_ && !work.payload_key.empty() &&
+        !DecryptPayload(bytes, std::exchange(work.payload_key, {}))) {
       // The harm may have been done on the link before, so this one stays. Without time, it is refused.
       Warn("a payload was changed on its way from the gateway");
-      return work.set_time_left_us(0);
+      work.attempt.time_left = {};
+      return;
     }
-    work.mutable_request()->set_payload(std::move(payload));
+    frame::Request& request = work.request;
+    request.bulk = frame::MakeBulk(std::move(bytes));
+    const std::string_view both = *request.bulk;
+    request.payload =
+        both.substr(0, both.size() - (request.candidates ? std::min(candidates_bytes_, both.size()) : 0));
+    if (request.candidates) request.candidates = both.substr(request.payload.size());
   }
 
   void OnReady(Time now, const Credential& peer) override {
@@ -140,24 +159,21 @@ class FrameLink final : public Link, Stream::Handler {
       return open_;
     };
     const absl::Status status = deframer_.Feed(bytes, deliver, [&](std::string_view frames) {
-      return open_ && answers_ ? ExpectReplies(frames, kMessageFrame, board_.role()) : SIZE_MAX;
+      return open_ && answers_ ? ExpectReplies(frames, board_.role()) : SIZE_MAX;
     });
     if (!status.ok()) OnEnd(now, std::string(status.message()));
   }
 
   void Deliver(Time now, uint8_t type, std::string_view body) {
+    if (type >= static_cast<uint8_t>(frame::Type::kCall)) return DeliverFixed(now, type, body, false);
+    if (type == kReplyAfterPartsFrame)
+      return DeliverFixed(now, static_cast<uint8_t>(frame::Type::kReply), body, /*after_parts=*/true);
     if (type == kNoticeFrame) return OnNotice(now, body);
     if (type == kPayloadFrame) {
       payload_ = deframer_.Take(body);
       return;
     }
-    if (type == kBesideFrame) {
-      size_t size = 0;
-      if (!tls_ || !absl::SimpleAtoi(std::string(body), &size) || size > kMaxFrameBytes)
-        return OnEnd(now, "malformed size of a payload");
-      payload_.clear();
-      return stream_->ReadBeside(size, payload_);
-    }
+    if (type == kBesideFrame) return OnBeside(now, body);
     if (type == kPartFrame) return OnPart(now, body);
     ++frames_read_;
     if (type == kStateFrame || type == kSliceFrame) {
@@ -170,23 +186,53 @@ class FrameLink final : public Link, Stream::Handler {
     if (type != kMessageFrame && type != kAfterPartsFrame)
       return OnEnd(now, absl::StrCat("unknown frame type ", int{type}));
     wire::Message message;
-    if (!ParseAroundItems(body, message) && !ParseIntoSpares(body, message))
+    if (!message.ParseFromArray(body.data(), static_cast<int>(body.size())))
       return OnEnd(now, "malformed message");
-    if (type == kAfterPartsFrame && (!parts_.empty() || parts_dropped_)) {
-      if (!message.reply().has_answer()) return OnEnd(now, "parts without an answer");
-      message.mutable_reply()->mutable_answer()->set_payload(TakeParts());
-      if (std::exchange(parts_dropped_, false)) message = RefusalInPlaceOf(message.reply());
-    }
-    if (!payload_.empty()) {
-      if (!message.has_work()) return OnEnd(now, "a payload without a request");
-      AttachPayload(*message.mutable_work());
-    }
+    if (message.has_work()) candidates_bytes_ = message.work().candidates_bytes();
+    if (frame::AsFrame(message, [&](frame::Any frame) { Deliver(now, frame, type == kAfterPartsFrame); }))
+      return;
+    if (!payload_.empty()) return OnEnd(now, "a payload without a request");
     if (message.has_hello()) {
       greeted_ = message.hello().name().substr(0, 100);
       process_ = board_.roll().Enter(now, message.hello().name(), notice_.instance(), stream_->address());
     }
     if (process_) OnHeard(now);
     board_.Deliver(now, id_, std::move(message));
+  }
+
+  void DeliverFixed(Time now, uint8_t type, std::string_view body, bool after_parts) {
+    ++frames_read_;
+    const absl::Status parsed =
+        frame::ParseAny(type, body, [&](frame::Any frame) { Deliver(now, frame, after_parts); });
+    if (!parsed.ok()) OnEnd(now, absl::StrCat("malformed frame: ", parsed.message()));
+  }
+
+  void Deliver(Time now, frame::Any frame, bool after_parts) {
+    if (after_parts && (!parts_.empty() || parts_dropped_)) {
+      frame::Reply** reply = std::get_if<frame::Reply*>(&frame);
+      if (reply == nullptr || !(*reply)->outcome.answer) return OnEnd(now, "parts without an answer");
+      frame::Answer& answer = *(*reply)->outcome.answer;
+      answer.bulk = frame::MakeBulk(TakeParts());
+      answer.payload = *answer.bulk;
+      if (std::exchange(parts_dropped_, false)) RefuseInstead(**reply);
+    }
+    frame::Work** work = std::get_if<frame::Work*>(&frame);
+    if (work == nullptr && !payload_.empty()) return OnEnd(now, "a payload without a request");
+    if (work != nullptr && payload_.empty() && !(*work)->payload_key.empty())
+      return OnEnd(now, "a key without a payload");
+    if (!payload_.empty()) AttachPayload(**work);
+    if (process_) OnHeard(now);
+    board_.Deliver(now, id_, frame);
+  }
+
+  void OnBeside(Time now, std::string_view body) {
+    const std::pair<std::string, std::string> sizes = absl::StrSplit(std::string(body), ' ');
+    size_t size = 0;
+    if (!tls_ || !absl::SimpleAtoi(sizes.first, &size) || size > kMaxFrameBytes ||
+        !(sizes.second.empty() || absl::SimpleAtoi(sizes.second, &candidates_bytes_)))
+      return OnEnd(now, "malformed size of a payload");
+    payload_.clear();
+    stream_->ReadBeside(size, payload_);
   }
 
   void OnPart(Time now, std::string_view part) {
@@ -208,6 +254,7 @@ class FrameLink final : public Link, Stream::Handler {
   void OnNotice(Time now, std::string_view body) {
     if (!notice_.ParseFromArray(body.data(), static_cast<int>(body.size())))
       return OnEnd(now, "malformed notice");
+    writer_.SetPeerLayout(notice_.frame_layout());
     if (peer_tables_ == 0) peer_tables_ = notice_.cells();
     if (!notice_.namesake().empty()) board_.roll().OnNamesake(now, notice_.namesake());
   }
@@ -228,6 +275,7 @@ class FrameLink final : public Link, Stream::Handler {
     notice.set_instance(board_.roll().instance());
     notice.set_expires_at(told_expiry_ = OwnExpiry());
     notice.set_reads_parts(true);
+    notice.set_frame_layout(frame::kLayout);
     notice.set_namesake(namesake);
     notice.set_cells(board_.states().own_tables());
     AppendFrame(stream_->Output(), kNoticeFrame, notice);
@@ -263,8 +311,11 @@ class FrameLink final : public Link, Stream::Handler {
   bool answers_ = false;
   bool open_ = false;
   Deframer deframer_{kMaxFrameBytes};
+  // The next work's payload and candidates, and the size of the second.
   std::string payload_;
-  LongAnswers long_answers_;
+  size_t candidates_bytes_ = 0;
+  FrameWriter writer_;
+  LongAnswers long_answers_{writer_};
   std::string parts_;
   // There was no memory for the answer that is arriving.
   bool parts_dropped_ = false;

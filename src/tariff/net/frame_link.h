@@ -12,16 +12,20 @@ namespace tariff {
 
 inline constexpr size_t kMaxFrameBytes = 16 << 20;
 
-// A frame's type byte. Its upper half is the version of the framing. state_frames.h has two more.
+// A frame's type byte. Its upper half is the version of the framing. state_frames.h and frame/types.h
+// have more.
 inline constexpr uint8_t kMessageFrame = 0x10;
 inline constexpr uint8_t kNoticeFrame = 0x13;
-// The payload of the request in the next message.
+// From release 0.5.0: the payload of the request in the next message.
 inline constexpr uint8_t kPayloadFrame = 0x14;
-// The size of an encrypted one, in decimal. It ends its TLS record, and the payload follows outside TLS.
+// The size of the next work's encrypted payload and candidates, in decimal. Before a fixed frame, a space and
+// the size of the candidates follow. It ends its TLS record, and the bytes follow outside TLS.
 inline constexpr uint8_t kBesideFrame = 0x1a;
-// A part of an answer's payload, and the message that the parts so far belong to. Other frames come between.
+// A part of an answer's payload, and the message or reply that the parts so far belong to. Other frames come
+// between.
 inline constexpr uint8_t kPartFrame = 0x1b;
 inline constexpr uint8_t kAfterPartsFrame = 0x1c;
+inline constexpr uint8_t kReplyAfterPartsFrame = 0x1d;
 
 Switchboard::Dialler FrameDialler(StreamOptions options);
 

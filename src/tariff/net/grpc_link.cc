@@ -6,13 +6,15 @@
 #include <algorithm>
 #include <array>
 
+#include "absl/strings/str_cat.h"
+#include "tariff/frame/codec.h"
+#include "tariff/frame/messages.h"
+#include "tariff/frame/public_api.h"
 #include "tariff/mesh/candidates.h"
-#include "tariff/mesh/spares.h"
 #include "tariff/net/coming_replies.h"
 #include "tariff/net/grpc_connection.h"
 #include "tariff/net/log.h"
 #include "tariff/net/request_parts.h"
-#include "tariff/net/unread_items.h"
 
 namespace tariff {
 namespace {
@@ -21,7 +23,28 @@ constexpr const char* kUnparsable = "the message is not a RankRequest, or its te
 constexpr const char* kTooManyParts =
     "the request has far more names, outcomes or fields than a sound one can";
 
-bool IsFinal(const v1::RankResponse& response) { return !response.provisional() && !response.has_pulse(); }
+// Messages that each of a thread's calls uses in turn, for the room in their lists. One that has grown past
+// this is freed.
+constexpr size_t kMostReusedBytes = 8 << 10;
+thread_local v1::RankRequest reused_request;
+thread_local v1::RankResponse reused_response;
+
+template <class Message>
+void Shrink(Message& reused, size_t bytes) {
+  if (bytes > kMostReusedBytes) Message().Swap(&reused);
+}
+
+// False, with nothing written, if the frame is over a limit.
+template <class Frame>
+bool WriteFixed(GrpcCall& call, const Frame& frame) {
+  const absl::StatusOr<size_t> size = frame::Measure(frame);
+  if (!size.ok()) return false;
+  call.Write(1 + *size, [&](std::span<char> room) {
+    room[0] = kFrameMark;
+    frame::Write(frame, room.subspan(1));
+  });
+  return true;
+}
 
 // Names the request, if the fault lies only in its text or its size.
 v1::RankResponse ErrorFor(std::string_view unparsable, const absl::Status& why) {
@@ -38,12 +61,8 @@ v1::RankResponse ErrorFor(std::string_view unparsable, const absl::Status& why) 
   return response;
 }
 
-v1::RankResponse TooMany(const v1::RankRequest& request) {
-  v1::RankResponse response;
-  response.set_request_id(request.request_id());
-  response.set_tag(request.tag());
-  response.mutable_refusal()->set_reason(v1::Refusal::TOO_MANY_REQUESTS);
-  return response;
+frame::Response RefusalOf(uint64_t tag, uint64_t request_id, v1::Refusal::Reason reason) {
+  return {.tag = tag, .request_id = request_id, .outcome = {.refusal = frame::Refusal{.reason = reason}}};
 }
 
 void AppendFieldHead(int field, size_t length, std::string& out) {
@@ -69,17 +88,14 @@ class ServedCall : public Link, public GrpcCall, public std::enable_shared_from_
   ServedCall(Switchboard& board, const Credential& peer, RequestMemory::Account account)
       : board_(board), caller_{Credential::Kind::kClient, peer.name}, account_(std::move(account)) {}
 
-  void Send(const wire::Message& message) final {
-    if (message.has_response()) Respond(message.response(), {});
-  }
-  // Copying a long payload would hold up the thread's other requests.
+  void Send(const wire::Message& message) final { SendOwned(wire::Message(message)); }
   void SendOwned(wire::Message&& message) final {
-    constexpr size_t kLongBytes = 1 << 20;
-    if (message.response().answer().payload().size() < kLongBytes) return Send(message);
-    v1::Answer& answer = *message.mutable_response()->mutable_answer();
-    std::string payload = std::move(*answer.mutable_payload());
-    answer.clear_payload();
-    Respond(message.response(), std::move(payload));
+    if (!message.has_response()) return;
+    v1::RankResponse& response = *message.mutable_response();
+    response.has_pulse() || response.has_reported() ? Tell(response) : Respond(frame::TakeResponse(response));
+  }
+  void SendFrame(frame::AnyConst frame) final {
+    if (const auto* response = std::get_if<const frame::Response*>(&frame)) Respond(**response);
   }
   void Close() override {
     open_ = false;
@@ -91,12 +107,26 @@ class ServedCall : public Link, public GrpcCall, public std::enable_shared_from_
   }
 
  protected:
-  // A `payload` that is not empty has been taken out of the response's answer.
-  virtual void Respond(const v1::RankResponse& response, std::string&& payload) = 0;
-  void WriteWith(const v1::RankResponse& response, std::string&& payload) {
-    if (payload.empty()) return Write(response);
-    const std::string head = SerializeUpToPayload(response, payload.size());
-    Write(head, std::make_shared<const std::string>(std::move(payload)));
+  virtual void Respond(const frame::Response& response) = 0;
+  // For a pulse, and for the response to a report.
+  virtual void Tell(const v1::RankResponse& response) = 0;
+
+  void WriteResponse(const frame::Response& response) {
+    // Copying a long payload would hold up the thread's other requests.
+    constexpr size_t kLongBytes = 1 << 20;
+    const std::optional<frame::Answer>& answer = response.outcome.answer;
+    if (answer && answer->payload.size() >= kLongBytes && answer->bulk &&
+        answer->bulk->size() == answer->payload.size() && answer->bulk.Holds(answer->payload)) {
+      frame::Response bare = response;
+      bare.outcome.answer->payload = {};
+      v1::RankResponse head;
+      Fill(bare, head);
+      return Write(SerializeUpToPayload(std::move(head), answer->payload.size()), answer->bulk);
+    }
+    if (fixed_ && WriteFixed(*this, response)) return;
+    Fill(response, reused_response);
+    Write(reused_response);
+    Shrink(reused_response, reused_response.GetCachedSize());
   }
 
   void Open(Time now) {
@@ -108,37 +138,56 @@ class ServedCall : public Link, public GrpcCall, public std::enable_shared_from_
   }
 
   // The request's time counts from `since`.
-  void Forward(Time now, Time since, wire::Message&& message) {
-    if (!message.call().has_sent_us()) board_.loop().SleepLightly();
+  void Forward(Time now, Time since, frame::Call& call) {
+    if (!call.stamped) board_.loop().SleepLightly();
+    call.waited = std::max(now - since, Duration::zero());
+    call.unread = std::max(now - completed(), Duration::zero());
+    if (deadline() != kNever) {
+      const Duration left = std::max(deadline() - since, Duration(1));
+      call.attempt.time_left =
+          std::exchange(call.timed, true) ? std::min(left, call.attempt.time_left) : left;
+    }
+    if (call.request.traceparent.empty()) call.request.traceparent = traceparent();
+    if (open_) board_.Deliver(now, id_, &call);
+  }
+
+  void Forward(Time now, Time since, v1::RankRequest& request) {
+    if (!request.ping() && !request.has_report()) {
+      std::string scratch;
+      frame::Call call = frame::TakeCall(request, scratch);
+      return Forward(now, since, call);
+    }
+    if (!request.has_sent_us()) board_.loop().SleepLightly();
+    wire::Message message;
     message.set_waited_us(std::max(now - since, Duration::zero()).count());
     message.set_unread_us(std::max(now - completed(), Duration::zero()).count());
     if (deadline() != kNever) {
       const int64_t left = std::max<int64_t>((deadline() - since).count(), 1);
-      v1::RankRequest& request = *message.mutable_call();
       request.set_time_left_us(request.has_time_left_us() ? std::min(left, request.time_left_us()) : left);
     }
-    if (!traceparent().empty() && message.call().traceparent().empty())
-      message.mutable_call()->set_traceparent(traceparent());
+    message.mutable_call()->Swap(&request);
     if (open_) board_.Deliver(now, id_, std::move(message));
   }
 
-  static absl::Status Parse(std::string_view bytes, wire::Message& message) {
+  // Shows `use` the request, unless it cannot be parsed.
+  static absl::Status Parse(std::string_view bytes, absl::FunctionRef<void(v1::RankRequest&)> use) {
     if (HasTooManyParts(bytes)) return absl::InvalidArgumentError(kTooManyParts);
-    message.set_allocated_call(SpareRequest().release());
-    if (!ParseAroundCandidates(bytes, *message.mutable_call()))
-      return absl::InvalidArgumentError(kUnparsable);
-    return absl::OkStatus();
+    const bool parsed = ParseAroundCandidates(bytes, reused_request);
+    if (parsed) use(reused_request);
+    Shrink(reused_request, bytes.size());
+    return parsed ? absl::OkStatus() : absl::InvalidArgumentError(kUnparsable);
   }
 
   // For a refusal that the role does not see.
   void Count(v1::Refusal::Reason reason) {
     if (board_.attached()) board_.role().CountRefusals(reason, 1);
   }
-  v1::RankResponse RefuseAsTooMany(const v1::RankRequest& request) {
-    if (!request.refused_before()) Count(v1::Refusal::TOO_MANY_REQUESTS);
-    return TooMany(request);
+  frame::Response RefuseAsTooMany(uint64_t tag, uint64_t request_id, bool refused_before) {
+    if (!refused_before) Count(v1::Refusal::TOO_MANY_REQUESTS);
+    return RefusalOf(tag, request_id, v1::Refusal::TOO_MANY_REQUESTS);
   }
 
+  void AnswerInFrames() { fixed_ = true; }
   bool open() const { return open_; }
   bool Serving() const { return board_.attached() && board_.role().Serving(); }
   Duration LongestRequest() const { return board_.attached() ? board_.role().LongestRequest() : Duration{}; }
@@ -156,6 +205,7 @@ class ServedCall : public Link, public GrpcCall, public std::enable_shared_from_
   RequestMemory::Account account_;
   LinkId id_{};
   bool open_ = false;
+  bool fixed_ = false;
 };
 
 class UnaryCall final : public ServedCall {
@@ -165,25 +215,32 @@ class UnaryCall final : public ServedCall {
         overdue_(board.loop(), [this](Time) { RefuseUnread(v1::Refusal::NO_TIME); }) {}
 
  private:
-  void Respond(const v1::RankResponse& response, std::string&& payload) override {
-    if (!IsFinal(response)) return;
-    if (response.has_error()) return Finish(absl::InvalidArgumentError(response.error()));
+  void Respond(const frame::Response& response) override {
+    if (response.provisional) return;
+    const frame::Outcome& outcome = response.outcome;
+    if (outcome.error) return Finish(absl::InvalidArgumentError(std::string(*outcome.error)));
     // A proxy cannot read a refusal, and would go on choosing the gateway that refuses fastest.
-    if (response.has_refusal() && IsForAnotherGateway(response.refusal()) &&
+    if (outcome.refusal && IsForAnotherGateway(*outcome.refusal) &&
         SendProxyAway("this gateway is cut off from the fleet's hosts"))
       return;
-    WriteWith(response, std::move(payload));
+    WriteResponse(response);
+    Finish();
+  }
+
+  void Tell(const v1::RankResponse& response) override {
+    if (response.has_pulse()) return;
+    Write(response);
     Finish();
   }
 
   // If the whole fleet has no hosts, a proxy that shunned every gateway would only prolong that. And a proxy
   // gives the next gateway the call's whole time again, so a call that has waited here gets its refusal.
-  bool IsForAnotherGateway(const v1::Refusal& refusal) const {
+  bool IsForAnotherGateway(const frame::Refusal& refusal) const {
     if (Serving()) return false;
     const Duration longest = LongestRequest();
     const bool has_policy = longest > Duration::zero();
     if (!has_policy) return true;
-    return refusal.gateway_cut_off() && Now() - started_ <= std::min(deadline() - started_, longest) / 4;
+    return refusal.gateway_cut_off && Now() - started_ <= std::min(deadline() - started_, longest) / 4;
   }
 
   // A busy client sends a call's headers long before its message.
@@ -210,10 +267,8 @@ class UnaryCall final : public ServedCall {
 
   // This also stops the upload, so a backlog need not be read to be refused.
   void RefuseUnread(v1::Refusal::Reason reason) {
-    v1::RankResponse response;
-    response.mutable_refusal()->set_reason(reason);
     Count(reason);
-    Write(response);
+    WriteResponse(RefusalOf(0, 0, reason));
     Finish();
   }
 
@@ -224,18 +279,18 @@ class UnaryCall final : public ServedCall {
   void OnMessage(Time now, std::string_view bytes) override {
     overdue_.Cancel();
     if (open()) return Finish(absl::UnimplementedError("Rank takes one request"));
-    wire::Message message;
-    if (const absl::Status parsed = Parse(bytes, message); !parsed.ok()) return Finish(parsed);
-    v1::RankRequest& request = *message.mutable_call();
-    if (!account().Take(Footprint(bytes, request))) {
-      Write(RefuseAsTooMany(request));
-      return Finish();
-    }
-    request.clear_provisional();
-    request.clear_ping();
-    request.clear_sent_us();
-    Open(now);
-    Forward(now, started_, std::move(message));
+    const absl::Status parsed = Parse(bytes, [&](v1::RankRequest& request) {
+      if (!account().Take(Footprint(bytes, request))) {
+        WriteResponse(RefuseAsTooMany(request.tag(), request.request_id(), request.refused_before()));
+        return Finish();
+      }
+      request.clear_provisional();
+      request.clear_ping();
+      request.clear_sent_us();
+      Open(now);
+      Forward(now, started_, request);
+    });
+    if (!parsed.ok()) Finish(parsed);
   }
 
   void OnHalfClose(Time /*now*/) override {
@@ -254,24 +309,34 @@ class StreamCall final : public ServedCall {
       : ServedCall(board, peer, std::move(account)), unread_(board.loop(), [this](Time) { EndIfUnread(); }) {}
 
  private:
-  void Respond(const v1::RankResponse& response, std::string&& payload) override {
-    received_ = response.received();
-    if (response.has_answer() && !Admits(response.answer(), payload.size())) {
+  void Respond(const frame::Response& response) override {
+    received_ = response.received;
+    if (response.outcome.answer && !Admits(*response.outcome.answer)) {
       Withhold(response);
     } else if (unseen_ == 0) {
-      WriteWith(response, std::move(payload));
+      WriteResponse(response);
     } else {
-      v1::RankResponse counted = response;
-      counted.set_received(received_ + unseen_);
-      WriteWith(counted, std::move(payload));
+      frame::Response counted = response;
+      counted.received += unseen_;
+      WriteResponse(counted);
     }
-    if (IsFinal(response)) Settle(response);
+    if (!response.provisional) Settle(response.tag, response.request_id);
+    FinishIfDone();
+  }
+
+  void Tell(const v1::RankResponse& response) override {
+    received_ = response.received();
+    v1::RankResponse counted = response;
+    counted.set_received(received_ + unseen_);
+    if (counted.has_pulse() && counted.tag() != 0) counted.mutable_pulse()->set_frame_layout(frame::kLayout);
+    Write(counted);
+    if (!response.has_pulse()) Settle(response.tag(), response.request_id());
     FinishIfDone();
   }
 
   // A stream that holds too much is shed, which would end every request on it.
-  bool Admits(const v1::Answer& answer, size_t detached_bytes) {
-    const size_t bytes = ItemBytes(answer) + answer.payload().size() + detached_bytes;
+  bool Admits(const frame::Answer& answer) {
+    const size_t bytes = answer.items.bytes().size() + answer.payload.size();
     if (bytes < kLargeGrpcBytes) return true;
     const bool was_full = withheld_bytes_ > 0;
     const bool fits = AskRoomFor(bytes);
@@ -285,13 +350,12 @@ class StreamCall final : public ServedCall {
   }
 
   // A baseline needs no refusal, since a final response follows it.
-  void Withhold(const v1::RankResponse& response) {
-    if (response.provisional()) return;
-    v1::RankResponse refusal = response;
-    refusal.mutable_refusal()->set_reason(v1::Refusal::TOO_MANY_REQUESTS);
-    refusal.set_received(received_ + unseen_);
+  void Withhold(frame::Response response) {
+    if (response.provisional) return;
+    response.outcome = RefusalOf(0, 0, v1::Refusal::TOO_MANY_REQUESTS).outcome;
+    response.received += unseen_;
     Count(v1::Refusal::TOO_MANY_REQUESTS);
-    Write(refusal);
+    WriteResponse(response);
   }
 
   void EndIfUnread() {
@@ -307,28 +371,47 @@ class StreamCall final : public ServedCall {
 
   void OnMessage(Time now, std::string_view bytes) override {
     ++messages_;
-    wire::Message message;
-    if (const absl::Status parsed = Parse(bytes, message); !parsed.ok())
-      return Answer(ErrorFor(bytes, parsed));
-    if (const v1::RankRequest& request = message.call(); !request.ping()) {
-      const size_t footprint = std::max(Footprint(bytes, request), kSmallBytes);
-      if (!account().Take(footprint)) return Answer(RefuseAsTooMany(request));
-      Owed& owed = footprint == kSmallBytes ? small_ : large_[{request.tag(), request.request_id()}];
-      ++owed.requests;
-      owed.bytes += footprint;
-    }
-    Forward(now, arrived(), std::move(message));
+    if (bytes.starts_with(kFrameMark)) return OnFixed(now, bytes.substr(1));
+    const absl::Status parsed = Parse(bytes, [&](v1::RankRequest& request) {
+      if (request.ping() || Owe(request.tag(), request.request_id(), Footprint(bytes, request)))
+        return Forward(now, arrived(), request);
+      Answer(RefuseAsTooMany(request.tag(), request.request_id(), request.refused_before()));
+    });
+    if (!parsed.ok()) Answer(frame::ResponseOf(ErrorFor(bytes, parsed)));
+  }
+
+  void OnFixed(Time now, std::string_view bytes) {
+    frame::Call call;
+    if (const absl::Status parsed = frame::Parse(bytes, call); !parsed.ok())
+      return Answer({.outcome = {.error = absl::StrCat(kUnparsable, "; as a frame, ", parsed.message())}});
+    AnswerInFrames();
+    const uint64_t tag = call.attempt.id;
+    const uint64_t request_id = call.request.request_id;
+    if (HasTooManyParts(call.request))
+      return Answer({.tag = tag, .request_id = request_id, .outcome = {.error = kTooManyParts}});
+    if (!Owe(tag, request_id, bytes.size()))
+      return Answer(RefuseAsTooMany(tag, request_id, call.refused_before));
+    Forward(now, arrived(), call);
+  }
+
+  // False if there is no memory for the request.
+  bool Owe(uint64_t tag, uint64_t request_id, size_t footprint) {
+    footprint = std::max(footprint, kSmallBytes);
+    if (!account().Take(footprint)) return false;
+    Owed& owed = footprint == kSmallBytes ? small_ : large_[{tag, request_id}];
+    ++owed.requests;
+    owed.bytes += footprint;
+    return true;
   }
 
   // For a request that the role does not see.
-  void Answer(v1::RankResponse response) {
-    response.set_received(received_ + ++unseen_);
-    Write(response);
+  void Answer(frame::Response response) {
+    response.received = received_ + ++unseen_;
+    WriteResponse(response);
   }
 
-  void Settle(const v1::RankResponse& response) {
-    const auto found =
-        large_.empty() ? large_.end() : large_.find(std::pair(response.tag(), response.request_id()));
+  void Settle(uint64_t tag, uint64_t request_id) {
+    const auto found = large_.empty() ? large_.end() : large_.find(std::pair(tag, request_id));
     Owed& owed = found != large_.end() ? found->second : small_;
     if (owed.requests == 0) return;
     const size_t bytes = owed.bytes / owed.requests;
@@ -388,6 +471,11 @@ class DialledCall final : public GrpcCall, public Link {
   void Send(const wire::Message& message) override {
     if (message.has_call()) Write(message.call());
   }
+  // The gateway tells what is wrong with a request that is over a limit.
+  void SendFrame(frame::AnyConst frame) override {
+    const auto* call = std::get_if<const frame::Call*>(&frame);
+    if (call != nullptr && !(fixed_ && WriteFixed(*this, **call))) Send(frame::ToMessage(frame));
+  }
 
   size_t Unsent() const override { return queued(); }
   float Loss() const override { return connection_ ? connection_->Loss() : 0; }
@@ -404,9 +492,14 @@ class DialledCall final : public GrpcCall, public Link {
 
   void OnMessage(Time now, std::string_view bytes) override {
     if (!connection_) return;
+    if (bytes.starts_with(kFrameMark)) {
+      frame::Response response;
+      return frame::Parse(bytes.substr(1), response).ok() ? board_.Deliver(now, id_, &response) : Cancel();
+    }
     wire::Message message;
     if (!message.mutable_response()->ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
       return Cancel();
+    fixed_ = fixed_ || message.response().pulse().frame_layout() == frame::kLayout;
     board_.Deliver(now, id_, std::move(message));
   }
 
@@ -420,6 +513,7 @@ class DialledCall final : public GrpcCall, public Link {
   const LinkId id_;
   // Null once the link is closed, which also frees this call.
   std::shared_ptr<GrpcConnection> connection_;
+  bool fixed_ = false;
 };
 
 }  // namespace

@@ -6,10 +6,15 @@
 
 namespace tariff {
 
-// The links that stand for calls of tariff.v1.Ranking, at both ends. They carry `call` and `response`.
+// The links that stand for calls of tariff.v1.Ranking, at both ends. They carry calls and responses
+// as frames, and pings, pulses and reports as messages.
 
 inline constexpr std::string_view kRankMethod = "/tariff.v1.Ranking/Rank";
 inline constexpr std::string_view kRankStreamMethod = "/tariff.v1.Ranking/RankStream";
+
+// A message that begins with this byte is no protocol buffer, but a fixed frame: a Call, or a Response. The
+// library sends those once a pulse has named its layout, and a stream that has sent one is answered in them.
+inline constexpr char kFrameMark = 0;
 
 class GrpcCall;
 

@@ -2,53 +2,52 @@
 
 #include <algorithm>
 
+#include "tariff/frame/host_load.h"
 #include "tariff/net/frame_link.h"
 #include "tariff/net/frames.h"
 
 namespace tariff {
-namespace {
 
-constexpr size_t kPartBytes = 256 << 10;
-
-}  // namespace
-
-bool LongAnswers::Wants(const wire::Reply& reply) const {
-  const auto same = [&](const wire::Message& earlier) { return earlier.reply().id() == reply.id(); };
-  return reply.answer().payload().size() > kPartBytes || std::ranges::any_of(waiting_, same);
+bool LongAnswers::Holds(uint64_t id) const {
+  return std::ranges::any_of(waiting_, [&](const frame::Reply& earlier) { return earlier.id == id; });
 }
 
-void LongAnswers::Add(wire::Message&& message) {
-  bytes_ += message.reply().answer().payload().size();
-  Note(waiting_.emplace_back(std::move(message)));
+void LongAnswers::Add(const frame::Reply& reply) {
+  bytes_ += reply.outcome.answer ? reply.outcome.answer->payload.size() : 0;
+  Note(waiting_.emplace_back(reply));
 }
 
-void LongAnswers::Note(const wire::Message& message) {
-  if (waiting_.empty() || !(message.has_reply() || message.has_beat())) return;
-  wire::Reply& news = *pulse_.mutable_reply();
-  news.set_received(message.has_reply() ? message.reply().received() : message.beat().received());
-  if (message.reply().has_load()) *news.mutable_load() = message.reply().load();
-  if (message.beat().has_host()) *news.mutable_load() = message.beat().host();
+void LongAnswers::Note(const frame::Reply& reply) {
+  if (waiting_.empty()) return;
+  pulse_.received = reply.received;
+  if (reply.load) pulse_.load = reply.load;
+}
+
+void LongAnswers::Note(const wire::Beat& beat) {
+  if (waiting_.empty()) return;
+  pulse_.received = beat.received();
+  if (beat.has_host()) pulse_.load = frame::LoadOf(beat.host());
 }
 
 void LongAnswers::Write(Time now, Stream& stream, bool all) {
   while (!waiting_.empty() && (all || !stream.Sated())) {
-    pulse_.mutable_reply()->set_sent_us(Stamp(now));
-    wire::Reply& reply = *waiting_.front().mutable_reply();
-    const std::string_view part = std::string_view(reply.answer().payload()).substr(written_, kPartBytes);
-    if (!part.empty()) {
-      AppendFrame(stream.Output(), kMessageFrame, pulse_);
+    pulse_.sent_at = now;
+    frame::Reply& reply = waiting_.front();
+    if (std::optional<frame::Answer>& answer = reply.outcome.answer; answer && !answer->payload.empty()) {
+      const std::string_view part = answer->payload.substr(0, kPartBytes);
+      writer_.Append(stream.Output(), pulse_);
       AppendFrameHeader(stream.Output(), kPartFrame, part.size());
       stream.Write(part);
-      written_ += part.size();
+      answer->payload.remove_prefix(part.size());
       bytes_ -= part.size();
       continue;
     }
-    if (std::exchange(written_, 0) > 0) reply.mutable_answer()->clear_payload();
-    reply.clear_load();
-    reply.clear_received();
-    reply.MergeFrom(pulse_.reply());
-    AppendFrame(stream.Output(), kAfterPartsFrame, waiting_.front());
+    reply.sent_at = now;
+    reply.received = pulse_.received;
+    reply.load = pulse_.load;
+    writer_.Append(stream.Output(), reply, /*after_parts=*/true);
     waiting_.pop_front();
+    if (waiting_.empty()) pulse_.load.reset();
   }
 }
 

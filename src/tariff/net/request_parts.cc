@@ -40,14 +40,25 @@ void AddCost(CodedInputStream& input, const Descriptor& type, int& cost) {
   }
 }
 
+int CostOf(std::string_view bytes, const Descriptor& type) {
+  CodedInputStream input(reinterpret_cast<const uint8_t*>(bytes.data()), static_cast<int>(bytes.size()));
+  int cost = 0;
+  AddCost(input, type, cost);
+  return cost;
+}
+
 }  // namespace
 
 bool HasTooManyParts(std::string_view request) {
-  if (request.size() < kWorthCounting) return false;
-  CodedInputStream input(reinterpret_cast<const uint8_t*>(request.data()), static_cast<int>(request.size()));
-  int cost = 0;
-  AddCost(input, *v1::RankRequest::descriptor(), cost);
-  return cost > kMostCost;
+  return request.size() >= kWorthCounting && CostOf(request, *v1::RankRequest::descriptor()) > kMostCost;
+}
+
+bool HasTooManyParts(const frame::Request& request) {
+  const std::string_view estimate = request.estimate.value_or("");
+  const std::string_view candidates = request.candidates.value_or("");
+  return estimate.size() + candidates.size() >= kWorthCounting &&
+         CostOf(estimate, *v1::Estimate::descriptor()) + CostOf(candidates, *v1::Candidates::descriptor()) >
+             kMostCost;
 }
 
 size_t Footprint(std::string_view bytes, const v1::RankRequest& request) {

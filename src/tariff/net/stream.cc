@@ -347,7 +347,10 @@ class TcpStream final : public Stream {
     const bool busy = !options_.caller && Unsent() > kKeptBufferBytes / 2;
     Seal();
     if (plaintext_.capacity() > (busy ? 4 * kRecordBytes : kKeptBufferBytes)) plaintext_.shrink_to_fit();
+    const bool was_blocked = blocked_;
     Send();
+    // The handler accounts for what waits behind a full socket, and may have nothing more to write.
+    if (blocked_ && !was_blocked) FlushSoon();
     if (!failure_.empty()) return End(std::string(failure_));
     if (Unsent() > kMaxUnsentBytes) return End("the peer has stopped reading");
     if (finishing_ && Unsent() == 0) End("");

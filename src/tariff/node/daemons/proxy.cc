@@ -119,8 +119,8 @@ void Proxy::OnMessage(Time now, LinkId link, wire::Message&& message) {
                                         Respond(at, link, pulses, std::move(response));
                                       });
   if (const auto open = call.open.find(place); open != call.open.end()) open->second = name;
-  client_.ChargeWith(name,
-                     [this, link](const v1::Answer& held) { return ChargeForAnswer(network_, link, held); });
+  client_.ChargeWith(
+      name, [this, link](const frame::Answer& held) { return ChargeForAnswer(network_, link, held); });
 }
 
 void Proxy::Pulse(Time now, LinkId link, uint64_t tag) {

@@ -23,8 +23,9 @@ std::string_view KindName(Credential::Kind kind);
 // Why OpenSSL's last call on this thread failed.
 std::string TakeTlsError();
 
-// One credential, and the authority that its peers' must come from. TLS 1.3, with both ends verified. It
-// follows its files: connections made after they are renewed use the new ones. Any thread may use it.
+// One credential, and the authority that its peers' must come from. TLS 1.3, or 1.2 from callers, with both
+// ends verified. It follows its files: connections made after they are renewed use the new ones. Any thread
+// may use it.
 class Tls : public std::enable_shared_from_this<Tls> {
  public:
   using Context = std::shared_ptr<SSL_CTX>;

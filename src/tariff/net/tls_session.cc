@@ -22,6 +22,9 @@ std::basic_string<unsigned char> ProtocolList(std::string_view protocol) {
          std::basic_string<unsigned char>(protocol.begin(), protocol.end());
 }
 
+// Stock proxies offer only TLS 1.2 upstream. Links between nodes speak neither of these protocols.
+bool IsForCallers(std::string_view protocol) { return protocol == "h2" || protocol == "http/1.1"; }
+
 }  // namespace
 
 // OpenSSL's memory BIO would copy every byte once more each way.
@@ -83,6 +86,7 @@ TlsSession::TlsSession(TlsPtr tls, Options options, ByteQueue& wire)
   SSL_set_bio(ssl_, bio, bio);
   SSL_set_app_data(ssl_, this);
   if (options_.dialled.empty()) {
+    if (IsForCallers(options_.protocol)) SSL_set_min_proto_version(ssl_, TLS1_2_VERSION);
     SSL_set_accept_state(ssl_);
     return;
   }
@@ -151,9 +155,10 @@ absl::Status TlsSession::Encrypt(std::string_view plaintext) {
 
 void TlsSession::CountRecords(size_t records) {
   records_ += records;
+  // TLS 1.2 has no way to.
+  if (records_ < options_.records_per_key || SSL_version(ssl_) < TLS1_3_VERSION) return;
   // The request leaves with the next record.
-  if (records_ >= options_.records_per_key && SSL_key_update(ssl_, SSL_KEY_UPDATE_REQUESTED) == 1)
-    records_ = 0;
+  if (SSL_key_update(ssl_, SSL_KEY_UPDATE_REQUESTED) == 1) records_ = 0;
 }
 
 absl::Status TlsSession::Failure(int result) {

@@ -1,6 +1,5 @@
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
-find_library(HTTP_PARSER http_parser REQUIRED)
 
 add_library(tariff_grpc_proto STATIC)
 # Reflection shows each under its standard path.
@@ -19,5 +18,5 @@ endforeach()
 target_include_directories(tariff_grpc_proto SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
 target_link_libraries(tariff_grpc_proto PUBLIC protobuf::libprotobuf)
 
-tariff_library(tariff_net tariff_disk tariff_mesh tariff_grpc_proto OpenSSL::SSL PkgConfig::nghttp2 ${HTTP_PARSER}
+tariff_library(tariff_net tariff_disk tariff_mesh tariff_grpc_proto OpenSSL::SSL PkgConfig::nghttp2
   ${LIBZ} PkgConfig::prometheus spdlog::spdlog absl::flat_hash_set Threads::Threads)

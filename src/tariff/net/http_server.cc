@@ -1,8 +1,6 @@
 #include "tariff/net/http_server.h"
 
-#include <http_parser.h>
-
-#include "absl/strings/str_cat.h"
+#include "tariff/net/http_message.h"
 
 namespace tariff {
 namespace {
@@ -11,62 +9,38 @@ constexpr size_t kMaxRequestBytes = 16 << 10;
 constexpr size_t kMaxConnections = 64;
 constexpr Duration kExchangeTimeout = std::chrono::seconds(10);
 
-std::string Response(http_status status, const HttpServer::Page& page) {
-  return absl::StrCat(
-      "HTTP/1.1 ", static_cast<int>(status), " ", http_status_str(status),
-      "\r\nContent-Type: ", page.content_type, "\r\nContent-Length: ", page.body.size(),
-      "\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\nConnection: close\r\n\r\n",
-      page.body);
-}
-
 }  // namespace
 
 class HttpServer::Exchange final : Stream::Handler {
  public:
   Exchange(HttpServer& server, std::unique_ptr<Stream> stream) : server_(server), stream_(std::move(stream)) {
-    http_parser_init(&parser_, HTTP_REQUEST);
-    parser_.data = this;
     timeout_.Set(Now() + kExchangeTimeout);
     stream_->Start(*this);
   }
 
  private:
-  static Exchange& Of(http_parser* parser) { return *static_cast<Exchange*>(parser->data); }
-
   void OnReady(Time /*now*/, const Credential& /*peer*/) override {}
 
   void OnBytes(Time now, std::string_view bytes) override {
     if (answered_) return;
-    http_parser_settings settings{};
-    settings.on_url = [](http_parser* parser, const char* piece, size_t size) {
-      Of(parser).target_.append(piece, size);
-      return 0;
-    };
-    settings.on_message_complete = [](http_parser* parser) {
-      Of(parser).complete_ = true;
-      return 1;
-    };
     read_ += bytes.size();
-    if (read_ > kMaxRequestBytes) return Refuse(HTTP_STATUS_PAYLOAD_TOO_LARGE);
-    http_parser_execute(&parser_, &settings, bytes.data(), bytes.size());
-    if (!complete_) {
-      if (parser_.http_errno != HPE_OK) Refuse(HTTP_STATUS_BAD_REQUEST);
-      return;
-    }
-    if (parser_.method != HTTP_GET) return Refuse(HTTP_STATUS_METHOD_NOT_ALLOWED);
-    const auto page = server_.pages_.find(target_.substr(0, target_.find('?')));
-    if (page == server_.pages_.end()) return Refuse(HTTP_STATUS_NOT_FOUND);
+    if (read_ > kMaxRequestBytes) return Refuse(413);
+    const absl::StatusOr<bool> whole = reader_.ReadHead(bytes);
+    if (!whole.ok()) return Refuse(HttpStatusOf(whole.status()));
+    if (!*whole) return;
+    const HttpHead& head = reader_.head();
+    if (head.method != "GET") return Refuse(405);
+    const auto page = server_.pages_.find(std::string(head.target.substr(0, head.target.find('?'))));
+    if (page == server_.pages_.end()) return Refuse(404);
     const Page made = page->second(now);
-    Answer(made.available ? HTTP_STATUS_OK : HTTP_STATUS_SERVICE_UNAVAILABLE, made);
+    Answer(made.available ? 200 : 503, made);
   }
 
-  void Refuse(http_status status) {
-    Answer(status, {"text/plain", absl::StrCat(http_status_str(status), "\n")});
-  }
+  void Refuse(int status) { Answer(status, {"text/plain", std::string(ReasonOf(status)) + "\n"}); }
 
-  void Answer(http_status status, const Page& page) {
+  void Answer(int status, const Page& page) {
     answered_ = true;
-    stream_->Output() += Response(status, page);
+    stream_->Output() += LastResponse(status, page.content_type, page.body);
     stream_->Finish();
   }
 
@@ -75,10 +49,8 @@ class HttpServer::Exchange final : Stream::Handler {
   HttpServer& server_;
   std::unique_ptr<Stream> stream_;
   Timer timeout_{server_.loop_, [this](Time now) { OnEnd(now, ""); }};
-  http_parser parser_{};
-  std::string target_;
+  HttpReader reader_{HttpReader::Kind::kRequests};
   size_t read_ = 0;
-  bool complete_ = false;
   bool answered_ = false;
 };
 
@@ -92,9 +64,7 @@ absl::Status HttpServer::Listen(const std::string& address, StreamOptions option
     exchanges_.emplace(exchange.get(), exchange);
   };
   limits.connections = kMaxConnections;
-  limits.refusal = [](const std::string& why) {
-    return Response(HTTP_STATUS_FORBIDDEN, {"text/plain", why + "\n"});
-  };
+  limits.refusal = Forbidden;
   auto listener = Listener::Open(loop_, address, std::move(options), accept, std::move(limits));
   if (!listener.ok()) return listener.status();
   listener_ = *std::move(listener);

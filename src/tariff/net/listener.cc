@@ -106,7 +106,12 @@ void Listener::AcceptSome(Watch& port) {
       continue;
     }
     Arrival arrival{std::move(socket), peer.address().to_string(), open_};
-    IsOnlyLocal() ? CheckUser(std::move(arrival)) : Admit(std::move(arrival));
+    if (limits_.admits && !limits_.admits(arrival.peer)) {
+      TurnAway(std::move(arrival.socket),
+               arrival.peer + " is in none of the networks that may use plaintext");
+    } else {
+      IsOnlyLocal() ? CheckUser(std::move(arrival)) : Admit(std::move(arrival));
+    }
     ++accepted;
   }
 }

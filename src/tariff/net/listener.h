@@ -20,7 +20,9 @@ struct ListenLimits {
   bool for_anyone = false;
   // Otherwise plaintext is only for root, this process's user and these.
   LocalUsers local_users;
-  // If set, it gives what another user is sent, in the port's protocol.
+  // If set, only the IP addresses that it accepts may connect.
+  std::function<bool(const std::string& address)> admits;
+  // If set, it gives what another user or address is sent, in the port's protocol.
   std::function<std::string(const std::string& why)> refusal;
 };
 

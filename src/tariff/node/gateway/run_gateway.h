@@ -2,6 +2,7 @@
 
 #include <CLI/App.hpp>
 #include <string>
+#include <vector>
 
 #include "tariff/gateway/gateway.h"
 #include "tariff/net/grpc_front.h"
@@ -23,6 +24,10 @@ struct GatewayOptions {
   int threads = 0;
   // In place of `role.number`, it takes one that follows from its machine and address.
   bool any_number = false;
+  // HOST:PORT for HTTP callers; none if empty.
+  std::string listen_http = {};
+  // The networks from which that takes plain HTTP. Without any, it has the rules of `listen`.
+  std::vector<std::string> plain_networks = {};
 };
 
 // Runs a gateway until it has drained. `node` has a router's credential. `model` may be null.

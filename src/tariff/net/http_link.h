@@ -1,0 +1,122 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "tariff/net/http_api.h"
+#include "tariff/net/request_memory.h"
+#include "tariff/net/stream.h"
+#include "tariff/net/switchboard.h"
+
+namespace tariff {
+
+class HttpLink;
+
+// What the links of one thread have in common.
+struct HttpLinkContext {
+  Switchboard& board;
+  // As in HttpFrontOptions.
+  Duration transfer_timeout;
+  Duration idle_timeout;
+  // The link has ended, and may be dropped.
+  std::function<void(HttpLink*)> on_end;
+  MeanValues values{};
+  HttpReader answers{HttpReader::Kind::kResponses};
+  // For the head of the response that is being written.
+  std::string head{};
+  uint64_t bad_requests = 0;
+};
+
+// One caller's HTTP/1 connection, as a link of the role. It has one request open at a time, and every request
+// gets one response, in order.
+class HttpLink final : public Link, public std::enable_shared_from_this<HttpLink>, Stream::Handler {
+ public:
+  HttpLink(HttpLinkContext& context, std::unique_ptr<Stream> stream,
+           std::shared_ptr<RequestMemory::Share> share);
+
+  void Start() { stream_->Start(*this); }
+  // Its next response is its last.
+  void SendAway() { last_ = true; }
+  // Whether no request has begun, and all that was written has arrived.
+  bool Idle() const;
+  // Refuses a request that is still arriving.
+  void RefuseUnread(v1::Refusal::Reason reason);
+  // Closes the connection, and tells the role.
+  void End(Time now);
+
+  void Send(const wire::Message& message) override;
+  std::optional<Charge> ChargeFor(size_t bytes) override;
+  void Close() override;
+
+ private:
+  enum class State {
+    kHead,
+    kBody,
+    kAwaited,
+    // The response is written, and no request is taken until the socket has it.
+    kWritten,
+    // After the last response. Input is read and dropped, since to close on it could reset the response.
+    kClosing,
+    kEnded,
+  };
+
+  void OnReady(Time now, const Credential& peer) override;
+  void OnBytes(Time now, std::string_view bytes) override;
+  void OnFlush(Time now) override;
+  void OnEnd(Time now, std::string_view /*why*/) override { End(now); }
+  void OnTimer(Time now);
+  bool Arriving() const { return state_ == State::kBody || (state_ == State::kHead && reader_.begun()); }
+
+  // Reads requests from `bytes` while it may, and keeps the rest for later.
+  void Read(Time now, std::string_view bytes, Time arrived);
+  absl::Status OnHead();
+  void OnRequest(Time now, Time arrived);
+  void Forward(Time now, Time arrived, const absl::StatusOr<bool>& valued);
+  // Runs `work` on another thread if it is long, and then `then` unless the link has ended.
+  void RunThen(bool is_long, Loop::Task work, Loop::Task then);
+  bool Reserve(size_t bytes);
+
+  bool IsForAnotherGateway(const v1::Refusal& refusal) const;
+  void PassOn(const v1::RankResponse& response);
+  void RespondInJson(int status, const v1::RankResponse& response);
+  // For a refusal that the role does not see.
+  void RefuseUnseen(v1::Refusal::Reason reason);
+  void Reject(int status, absl::string_view why);
+  // The context's `head` has the first line and the end-to-end fields.
+  void Write(int status, std::string_view body);
+  void Linger(Time now);
+  // Goes on to the next request, if the last response has all but left.
+  void Resume(Time now);
+  void Enter(State state, Time now);
+
+  HttpLinkContext& context_;
+  Switchboard& board_;
+  std::unique_ptr<Stream> stream_;
+  const std::shared_ptr<RequestMemory::Share> share_;
+  Credential caller_;
+  // 0 while the role does not know it.
+  LinkId id_{};
+  State state_ = State::kHead;
+  // When it entered that state. For kHead, that is when the request began, if one has.
+  Time since_ = Now();
+  Timer timer_;
+  HttpReader reader_{HttpReader::Kind::kRequests};
+  // Pipelined input, which waits for the response before it.
+  std::string backlog_;
+  // Some was dropped, so the connection must close. The client then sends again what has no response.
+  bool overflowed_ = false;
+  bool last_ = false;
+
+  // These are of the present request.
+  HttpRoute route_ = HttpRoute::kRank;
+  // For a service, after its packed head.
+  std::string body_;
+  std::unique_ptr<v1::RankRequest> request_;
+  std::optional<RequestMemory::Account> memory_;
+  std::optional<double> stated_value_;
+  std::string product_;
+};
+
+}  // namespace tariff

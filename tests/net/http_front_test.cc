@@ -1,0 +1,280 @@
+#include "tariff/net/http_front.h"
+
+#include "absl/strings/match.h"
+#include "absl/strings/str_split.h"
+#include "net/harness.h"
+#include "tariff/net/http_message.h"
+#include "tariff/net/networks.h"
+
+namespace tariff {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+// Its role answers with the request's packed payload as the body, unless a test changes `respond_`.
+class HttpFrontTest : public NetTest {
+ protected:
+  HttpFrontTest() {
+    end_.longest_request = std::chrono::seconds(60);
+    end_.on_message = [this](LinkId link, const wire::Message& message) {
+      wire::Message reply;
+      respond_(message.call(), *reply.mutable_response());
+      if (reply.response().outcome_case() != v1::RankResponse::OUTCOME_NOT_SET)
+        end_.board.Send(link, std::move(reply));
+    };
+    Open({});
+  }
+
+  void Open(HttpFrontOptions options) {
+    if (options.memory_mb == 0) options.memory_mb = 64;
+    front_ = HttpFront::Open(end_.board, "127.0.0.1:0", options).value();
+    address_ = front_->listener()->address();
+  }
+  // All that comes back until the connection closes.
+  std::string Ask(const std::string& request, const StreamOptions& options = {}) {
+    const RawPeer peer(loop_, address_, options, request);
+    EXPECT_TRUE(
+        RunUntil([&] { return peer.ended || absl::StrContains(peer.heard, "close\r\n\r\n{\"error"); }));
+    return peer.heard;
+  }
+  static std::string Get(const std::string& headers = "", const std::string& path = "/") {
+    return "GET " + path + " HTTP/1.1\r\nConnection: close\r\n" + headers + "\r\n";
+  }
+  static std::string Json(const std::string& body) {
+    return absl::StrCat("POST /tariff/v1/rank HTTP/1.0\r\nContent-Length: ", body.size(), "\r\n\r\n", body);
+  }
+  const v1::RankRequest& last() const { return end_.messages.back().call(); }
+
+  std::function<void(const v1::RankRequest&, v1::RankResponse&)> respond_ = [](const auto& request,
+                                                                               auto& response) {
+    response.mutable_answer()->set_payload("HTTP/1.1 200 OK\r\n\r\n" + request.payload());
+  };
+  End end_{loop_, nullptr};
+  std::unique_ptr<HttpFront> front_;
+  std::string address_;
+};
+
+TEST_F(HttpFrontTest, PassesARequestAndItsAnswerThrough) {
+  respond_ = [](const v1::RankRequest&, v1::RankResponse& response) {
+    v1::Answer& answer = *response.mutable_answer();
+    answer.set_payload(
+        "HTTP/1.1 404 Gone Fishing\r\nSet-Cookie: a\r\nSet-Cookie: b\r\nX-Tariff-Depth: forged\r\n"
+        "Content-Length: 1\r\n\r\nnothing");
+    answer.set_depth("wide\r\nAdded: 1");
+    answer.set_host("east/a/0");
+    answer.set_version(3);
+    answer.set_receipt("abc");
+    answer.mutable_explanation()->set_stop(v1::Explanation::PRICE);
+  };
+  EXPECT_EQ(
+      Ask("POST /a?b=c HTTP/1.1\r\nHost: x\r\nConnection: close, Private\r\nPrivate: 1\r\nX-Tariff-Value: "
+          "2.5\r\n"
+          "x-tariff-user: 7\r\nX-TARIFF-PRODUCT: ads\r\nX-Tariff-Timeout-Ms: 50\r\ntraceparent: 00-a\r\n"
+          "Transfer-Encoding: chunked\r\n\r\n2\r\nbo\r\n2;x=y\r\ndy\r\n0\r\nX-Tariff-Value: 9\r\n\r\n"),
+      "HTTP/1.1 404 Gone Fishing\r\nSet-Cookie: a\r\nSet-Cookie: b\r\nX-Tariff-Depth: wide\\r\\nAdded: 1\r\n"
+      "X-Tariff-Stop: PRICE\r\nX-Tariff-Host: east/a/0\r\nX-Tariff-Version: 3\r\nX-Tariff-Receipt: YWJj\r\n"
+      "Content-Length: 7\r\nConnection: close\r\n\r\nnothing");
+  EXPECT_EQ(last().payload(), "POST /a?b=c HTTP/1.1\r\ntraceparent: 00-a\r\n\r\nbody");
+  EXPECT_EQ(std::tuple(last().value(), last().user_id(), last().product(), last().time_left_us(),
+                       last().traceparent()),
+            std::tuple(2.5, 7, "ads", 50'000, "00-a"));
+}
+
+TEST_F(HttpFrontTest, ARequestWithNoValueIsAnAverageOneOfItsProduct) {
+  const auto value_of = [&](const std::string& request) {
+    Ask(request);
+    return last().value();
+  };
+  EXPECT_EQ(value_of(Get()), 1);
+  EXPECT_EQ(value_of(Get("X-Tariff-Value: 10\r\n")), 10);
+  EXPECT_EQ(value_of(Json(R"({"value": 0})")), 0);
+  EXPECT_EQ(value_of(Get()), 5);
+  EXPECT_EQ(value_of(Json("{}")), 5);
+  EXPECT_EQ(value_of(Get("X-Tariff-Product: ads\r\n")), 1);
+}
+
+TEST_F(HttpFrontTest, TakesTheRankingApiAsJsonOfAnyLength) {
+  respond_ = [](const v1::RankRequest& request, v1::RankResponse& response) {
+    response.set_request_id(request.request_id());
+    response.mutable_answer()->mutable_items()->Resize(request.features_size(), 5);
+  };
+  EXPECT_THAT(
+      Ask(Json(R"({"requestId": "9", "features": [1], "ping": true, "provisional": true})")),
+      AllOf(StartsWith("HTTP/1.1 200"), EndsWith("{\"request_id\":\"9\",\"answer\":{\"items\":[\"5\"]}}\n")));
+  EXPECT_FALSE(last().ping() || last().provisional());
+  std::string features = "0";
+  for (int index = 1; index < 50'000; ++index) features += ",0";
+  EXPECT_GT(Ask(Json("{\"features\": [" + features + "]}")).size(), 200'000);
+  EXPECT_EQ(last().features_size(), 50'000);
+}
+
+TEST_F(HttpFrontTest, NamesWhatIsWrongWithBadInput) {
+  const std::vector<std::tuple<std::string, int, std::string>> cases = {
+      {"\x16\x03\x01 a TLS hello", 400, "malformed"},
+      {"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", 400, "version"},
+      {"GET / HTTP/1.1\nHost: a\n\n", 400, "malformed"},
+      {Get("", "http://other.test/"), 400, "must be a path"},
+      {Get("", "/tariff/v1/rank"), 404, "only POST"},
+      {Get("A: b\r\n c\r\n"), 400, "folded"},
+      {Get("Content-Length: 1\r\nContent-Length: 2\r\n"), 400, "Content-Length"},
+      {Get("Content-Length: 1\r\nTransfer-Encoding: chunked\r\n"), 400, "Transfer-Encoding"},
+      {Get("Transfer-Encoding: gzip\r\n"), 501, "chunked"},
+      {Get("Transfer-Encoding: chunked\r\n") + "zz\r\n", 400, "chunk"},
+      {Get("Transfer-Encoding: chunked\r\n") + "1;" + std::string(5000, 'a'), 400, "too long"},
+      {Get("Transfer-Encoding: chunked\r\n") + "80000\r\n" + std::string(0x80000, 'a'), 413, "262144"},
+      {Get("Content-Length: 262144\r\n"), 413, "262144"},
+      {Get("Content-Length: 18446744073709551615\r\n"), 413, "262144"},
+      {Get("A: " + std::string(kMaxHttpHeadBytes, 'a') + "\r\n"), 431, "32768"},
+      {Get("X-Tariff-Value: much\r\n"), 400, "X-Tariff-Value must be a number"},
+      {Get("X-Tariff-Timeout-Ms: nan\r\n"), 400, "above 0"},
+      {Get("X-Tariff-Product: \xff\r\n"), 400, "UTF-8"},
+      {Get("X-Tariff-Valeu: 1\r\n"), 400, "is unknown"},
+      {Json("{\"valeu\": 1}"), 400, "valeu"},
+      {Json("{\"surface\": \"\xff\"}"), 400, "not a RankRequest"},
+      {Json(std::string(100'000, '[')), 400, "not a RankRequest"}};
+  for (const auto& [request, status, words] : cases) {
+    EXPECT_THAT(Ask(request), AllOf(StartsWith(absl::StrCat("HTTP/1.1 ", status)), HasSubstr(words)))
+        << request.substr(0, 99);
+  }
+  EXPECT_TRUE(end_.messages.empty());
+}
+
+TEST_F(HttpFrontTest, AnswersPipelinedRequestsInOrderOrClosesAfterTheLastThatItRead) {
+  const auto paths_in = [](const std::string& heard) {
+    std::vector<std::string> paths;
+    for (const absl::string_view word : absl::StrSplit(heard, ' ')) {
+      if (absl::StartsWith(word, "/")) paths.emplace_back(word);
+    }
+    return paths;
+  };
+  const std::string large = "POST /a HTTP/1.1\r\nContent-Length: 200000\r\n\r\n" + std::string(200'000, 'x');
+  EXPECT_THAT(paths_in(Ask("GET /1 HTTP/1.1\r\n\r\n\r\nHEAD /2 HTTP/1.1\r\n\r\nGET /3 HTTP/1.1\r\n\r\n" +
+                           Get("", "/4"))),
+              ElementsAre("/1", "/3", "/4"));
+  EXPECT_THAT(paths_in(Ask(large + large + Get("", "/b"))), ElementsAre("/a", "/a", "/b"));
+
+  const auto answer = std::exchange(respond_, [](const auto&, auto&) {});
+  end_.messages.clear();
+  const RawPeer peer(loop_, address_, {}, "GET /1 HTTP/1.1\r\n\r\n" + large);
+  ASSERT_TRUE(RunUntil([&] { return !end_.messages.empty() && peer.stream->Delivered(); }));
+  respond_ = answer;
+  end_.on_message(end_.opened.back(), end_.messages.back());
+  ASSERT_TRUE(RunUntil([&] { return peer.ended.has_value(); }));
+  EXPECT_THAT(paths_in(peer.heard), ElementsAre("/1"));
+}
+
+TEST(HttpReader, ReadsTheSameWhereverTheBytesAreCut) {
+  const std::string_view message =
+      "\r\nPUT /a HTTP/1.1\r\nA: b\r\nTransfer-Encoding: chunked\r\n\r\n3\r\none\r\nA\r\n and "
+      "other\r\n0\r\nC: d\r\n\r\nNEXT";
+  for (size_t piece = 1; piece <= message.size(); ++piece) {
+    HttpReader reader(HttpReader::Kind::kRequests);
+    std::string body;
+    std::string rest;
+    bool has_head = false;
+    bool whole = false;
+    for (size_t at = 0; at < message.size(); at += piece) {
+      const std::string copy(message.substr(at, piece));
+      std::string_view bytes = copy;
+      has_head = has_head || reader.ReadHead(bytes).value();
+      whole = whole || (has_head && reader.ReadBody(bytes, body, 99).value());
+      rest += bytes;
+    }
+    ASSERT_EQ(std::tuple(whole, body, rest), std::tuple(true, "one and other", "NEXT")) << piece;
+    ASSERT_EQ(reader.head().fields.size(), 1);
+    EXPECT_EQ(reader.head().Find("a"), "b");
+  }
+}
+
+TEST_F(HttpFrontTest, ARefusalIsA503UnlessAProxyHasABetterGateway) {
+  respond_ = [](const auto&, v1::RankResponse& response) {
+    response.mutable_refusal()->set_reason(v1::Refusal::NO_HOST);
+    response.mutable_refusal()->set_gateway_cut_off(true);
+  };
+  const auto refusal = AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("X-Tariff-Refusal: NO_HOST\r\n"));
+  EXPECT_THAT(Ask("GET / HTTP/1.0\r\n\r\n"), refusal);
+  EXPECT_THAT(Ask(Get("", "/tariff/health")), StartsWith("HTTP/1.1 200"));
+  end_.serving = false;
+  EXPECT_THAT(Ask(Get()), refusal);
+  EXPECT_EQ(Ask("GET / HTTP/1.0\r\n\r\n"), "");
+  EXPECT_EQ(Ask(Get("X-Forwarded-For: 10.0.0.1\r\n")), "");
+  EXPECT_THAT(Ask(Get("", "/tariff/health")), StartsWith("HTTP/1.1 503"));
+}
+
+TEST_F(HttpFrontTest, AnAnswerThatIsNoHttpIsA502) {
+  for (const char* payload :
+       {"", "ids", "HTTP/1.1 200 OK\r\nA: b\nC: d\r\n\r\n", "HTTP/1.1 101 Switch\r\n\r\n"}) {
+    respond_ = [&](const auto&, auto& response) { response.mutable_answer()->set_payload(payload); };
+    EXPECT_THAT(Ask(Get()), StartsWith("HTTP/1.1 502")) << payload;
+  }
+}
+
+TEST_F(HttpFrontTest, SlowAndIdleClientsAreDropped) {
+  Open({.transfer_timeout = 300ms, .idle_timeout = 600ms});
+  EXPECT_THAT(Ask("GET / HT"), StartsWith("HTTP/1.1 408"));
+  EXPECT_THAT(Ask("PUT / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 5\r\n\r\n"),
+              StartsWith("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 408"));
+  EXPECT_EQ(Ask(""), "");
+  EXPECT_TRUE(RunUntil([&] { return front_->connections() == 0; }));
+}
+
+TEST_F(HttpFrontTest, UploadsPastItsMemoryAreRefusedUnread) {
+  Open({.memory_mb = 1});
+  EXPECT_THAT(Ask("POST /tariff/v1/rank HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n"),
+              HasSubstr("X-Tariff-Refusal: TOO_MANY_REQUESTS"));
+  EXPECT_EQ(end_.unseen_refusals, 1);
+  EXPECT_THAT(Ask(Get()), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpFrontTest, ACallerThatLeavesCancelsItsRequest) {
+  respond_ = [](const auto&, auto&) {};
+  RawPeer peer(loop_, address_, {}, Get());
+  ASSERT_TRUE(RunUntil([&] { return !end_.messages.empty(); }));
+  peer.stream.reset();
+  EXPECT_TRUE(RunUntil([&] { return end_.closed == end_.opened; }));
+}
+
+TEST_F(HttpFrontTest, ADrainAnswersWhatHasBegunAndClosesTheRest) {
+  const auto answer = std::exchange(respond_, [](const auto&, auto&) {});
+  const RawPeer idle(loop_, address_, {});
+  const RawPeer uploading(loop_, address_, {}, "PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\n");
+  const RawPeer waiting(loop_, address_, {}, "GET / HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(RunUntil([&] { return !end_.messages.empty() && front_->connections() == 3; }));
+  front_->Drain();
+  ASSERT_TRUE(RunUntil([&] { return idle.ended.has_value(); }));
+  respond_ = answer;
+  end_.on_message(end_.opened.back(), end_.messages.back());
+  ASSERT_TRUE(
+      RunUntil([&] { return front_->WindUp() && !uploading.heard.empty() && !waiting.heard.empty(); }));
+  EXPECT_THAT(waiting.heard, AllOf(StartsWith("HTTP/1.1 200"), HasSubstr("Connection: close")));
+  EXPECT_THAT(uploading.heard, HasSubstr("X-Tariff-Refusal: DRAINING"));
+}
+
+TEST_F(HttpFrontTest, PlainHttpComesOnlyFromNamedNetworks) {
+  Open({.networks = {"127.0.1.0/24"}});
+  EXPECT_THAT(Ask(Get(), {.bind = "127.0.1.7"}), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(Ask(Get(), {.bind = "127.0.2.7"}), AllOf(StartsWith("HTTP/1.1 403"), HasSubstr("127.0.2.7")));
+  EXPECT_EQ(end_.messages.size(), 1);
+
+  const Networks networks = Networks::Parse({"10.0.0.0/9", "fd00::/8", "192.0.2.1"}).value();
+  for (const char* inside : {"10.127.255.255", "::ffff:10.0.0.1", "fdff::1", "192.0.2.1"})
+    EXPECT_TRUE(networks.Contains(inside)) << inside;
+  for (const char* outside : {"10.128.0.0", "::10.0.0.1", "fe00::1", "192.0.2.2", ""})
+    EXPECT_FALSE(networks.Contains(outside)) << outside;
+  for (const char* bad : {"10.0.0.0/33", "10.0.0/8", "10.0.0.0/", "10.0.0.0/-1", "lan", ""})
+    EXPECT_FALSE(Networks::Parse({bad}).ok()) << bad;
+}
+
+TEST_F(HttpFrontTest, WithTlsACallerNeedsAClientsCredential) {
+  Open({.tls = As("router")});
+  EXPECT_THAT(Ask(Get(), {.tls = As("client"), .peers = {Kind::kRouter}}), StartsWith("HTTP/1.1 200"));
+  EXPECT_EQ(end_.peers.back().name, As("client")->own().value_or(Credential{}).name);
+  EXPECT_EQ(Ask(Get(), {.tls = As("host"), .peers = {Kind::kRouter}}), "");
+}
+
+}  // namespace
+}  // namespace tariff

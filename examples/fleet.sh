@@ -26,13 +26,13 @@ start coordinator coordinator --name c0 --region local --listen "$ip:7420" --sto
 for number in 0 1; do
   start "matcher$number" matcher --region local --listen "$ip:741$number" --coordinators "$ip:7420"
 done
-start gateway gateway --region local --listen "$ip:7400" --coordinators "$ip:7420"
+start gateway gateway --region local --listen "$ip:7400" --listen-http "$ip:7480" --coordinators "$ip:7420"
 if (($# > 3)); then
   tariff-host --region local --class standard --number 0 --coordinators "$ip:7420" --certs "$folder/certs" "${@:4}" &
   pids+=($!)
 fi
 
-echo "Gateway $ip:7400, coordinator $ip:7420. Start any number of hosts with:"
+echo "Gateway $ip:7400 (HTTP on 7480), coordinator $ip:7420. Start any number of hosts with:"
 echo "  --region local --class standard --lanes LANES --coordinators $ip:7420 --certs $folder/certs"
 echo "For the operator's commands:"
 echo "  export TARIFF_CERTS=$folder/certs TARIFF_COORDINATORS=$ip:7420 TARIFF_GATEWAYS=$ip:7400"

@@ -1,3 +1,3 @@
 find_package(tomlplusplus REQUIRED)
-tariff_library(fennel_daemon fennel tariff_host_node tariff_models)
+tariff_library(fennel_daemon fennel tariff_host_node tariff_models tariff_service)
 target_link_libraries(fennel_daemon PRIVATE tariff_disk tomlplusplus::tomlplusplus)

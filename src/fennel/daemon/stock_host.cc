@@ -11,6 +11,7 @@
 #include "tariff/node/host/host_flags.h"
 #include "tariff/node/host/host_process.h"
 #include "tariff/node/host/thread_lanes.h"
+#include "tariff/service/run_service.h"
 
 namespace fennel {
 namespace {
@@ -19,6 +20,7 @@ struct StockOptions {
   tariff::HostOptions host;
   std::string ranker;
   std::filesystem::path models;
+  tariff::service::ServiceOptions service;
   int patience_ms = 500;
   Hardware hardware;
   std::filesystem::path world;
@@ -72,12 +74,14 @@ std::function<absl::Status()> AddStockHost(CLI::App& command, HostMaker make_emu
   tariff::AddHostFlags(command, options->host);
   CLI::Option* ranker = command.add_option(
       "--ranker", options->ranker, "A gRPC ranker at HOST:PORT on loopback or unix:PATH, or `fennel`");
-  command.add_option("--models", options->models, "In place of a ranker: a folder with a models.toml")
-      ->type_name("DIR")
-      ->excludes(ranker);
+  CLI::Option* models =
+      command.add_option("--models", options->models, "In place of a ranker: a folder with a models.toml")
+          ->type_name("DIR")
+          ->excludes(ranker);
+  tariff::service::AddServiceFlags(command, options->service)->excludes(ranker, models);
   command
       .add_option("--patience-ms", options->patience_ms,
-                  "How long a gRPC ranker may overrun before a call fails")
+                  "How long a gRPC ranker or a service may overrun before a call fails")
       ->check(CLI::Range(1, 60'000))
       ->capture_default_str();
 
@@ -89,10 +93,13 @@ std::function<absl::Status()> AddStockHost(CLI::App& command, HostMaker make_emu
   return [options, open_file] {
     if (!options->models.empty())
       return tariff::models::RunModelHost(options->host, options->models, open_file);
-    if (options->ranker.empty()) return absl::InvalidArgumentError("--ranker or --models is required");
+    const std::chrono::milliseconds patience(options->patience_ms);
+    if (!options->service.url.empty())
+      return tariff::service::RunServiceHost(options->host, options->service, patience);
+    if (options->ranker.empty())
+      return absl::InvalidArgumentError("--service, --ranker or --models is required");
     if (options->ranker == "fennel") return RunFennel(*options);
-    return tariff::RunRemoteHost(options->host, options->ranker,
-                                 std::chrono::milliseconds(options->patience_ms));
+    return tariff::RunRemoteHost(options->host, options->ranker, patience);
   };
 }
 

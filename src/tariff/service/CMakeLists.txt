@@ -1,0 +1,1 @@
+tariff_library(tariff_service tariff_host_node)

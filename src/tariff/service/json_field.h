@@ -1,0 +1,19 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+
+namespace tariff::service {
+
+// Cuts a JSON object into pieces that, joined with a value between each two, are that object with the field
+// at `path` set to the value. The field and its parents are added if they are missing. Every other byte
+// stays, so numbers keep their digits and keys their order. A key that differs only in case is set too, since
+// Go's decoder takes it for the same. The path's keys need no escapes.
+absl::StatusOr<std::vector<std::string>> CutAroundField(std::string_view json,
+                                                        std::span<const std::string> path);
+
+}  // namespace tariff::service

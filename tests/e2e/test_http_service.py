@@ -1,0 +1,189 @@
+"""Stock HTTP clients call a service through a fleet."""
+
+import concurrent.futures
+import http.client
+import json
+import os
+import subprocess
+import time
+
+import pytest
+
+from example_fleet import EXAMPLES, ExampleFleet
+from harness import wait_for
+from service_fleet import ServiceFleet
+
+VALUABLE = {"X_Tariff_Value": 1000}
+
+
+@pytest.fixture
+def new_fleet(tmp_path):
+    fleet = ServiceFleet(tmp_path)
+    yield fleet
+    fleet.close()
+
+
+@pytest.fixture(scope="module")
+def fleet(tmp_path_factory):
+    started = ServiceFleet(tmp_path_factory.mktemp("service"))
+    try:
+        started.start_routers()
+        started.add_replica()
+        started.await_depth("full", **VALUABLE)
+        yield started
+    finally:
+        started.close()
+
+
+def curl(*words, data=b""):
+    command = ["curl", "--silent", "--show-error", "--noproxy", "*", "--max-time", "30", *map(str, words)]
+    return subprocess.run(command, input=data, stdout=subprocess.PIPE, check=True).stdout
+
+
+def test_the_example_answers_deeply_only_where_that_pays(tmp_path):
+    fleet = ExampleFleet(tmp_path)
+    try:
+        fleet.spawn("service", EXAMPLES / "http-service/service.py", f"{fleet.ip}:8000")
+        fleet.start(EXAMPLES / "http-service/policy.toml")
+        fleet.add_host(0, "tariff-host", "--service", f"http://{fleet.ip}:8000", "--depth-query", "depth")
+
+        def searched(value):
+            answer = curl(f"{fleet.ip}:7480/search?q=gomilu", "-H", f"X-Tariff-Value: {value}")
+            return json.loads(answer).get("searched", 0)
+
+        wait_for(lambda: searched(10) > 100, "a deep answer")
+        assert wait_for(lambda: searched(0.0001), "an answer") == 100
+    finally:
+        fleet.close()
+
+
+def test_the_request_and_the_answer_pass_unchanged(fleet):
+    body, trace = os.urandom(200_000), "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"
+    reply = fleet.await_depth(
+        "full", "/same?q=a%20b&depth=99999", body, Authorization="Bearer x", traceparent=trace,
+        Host="other.test", X_Tariff_Timeout_Ms=2000, X_Tariff_User="ann", **VALUABLE,
+    )
+    assert (reply.status, reply.body) == (200, b"/same?q=a%20b&depth=1000\n" + body)
+    assert (reply.headers["Set-Cookie"], reply.headers["X-Tariff-Stop"]) == ("seen=1", "DEEPEST")
+    headers = fleet.calls("/same")[-1].headers
+    assert (headers["Authorization"], headers["traceparent"]) == ("Bearer x", trace)
+    assert headers["Host"] == f"{fleet.ip}:8000" and headers["X-Tariff-User"] is None
+    assert 0 < int(headers["X-Tariff-Timeout-Ms"]) < 2000
+
+    cheap = fleet.ask(X_Tariff_Value=1e-6)
+    assert (cheap.body, cheap.headers["X-Tariff-Stop"]) == (b"/?depth=100\n", "PRICE")
+    fleet.await_depth("full")
+
+
+def test_curl_uploads_in_chunks_asks_for_a_head_and_reports_an_outcome(fleet):
+    chunked = ["-H", "Transfer-Encoding: chunked", "-H", "Expect: 100-continue", "--data-binary", "@-"]
+    assert curl(f"{fleet.http}/up", *chunked, data=b"x" * 99_999).endswith(b"\n" + b"x" * 99_999)
+    assert curl("--head", fleet.http, fleet.http).count(b"HTTP/1.1 200") == 2
+
+    report = {"report": {"outcomes": [{"receipt": fleet.ask().headers["X-Tariff-Receipt"], "quality": 1}]}}
+    reported = curl(f"{fleet.http}/tariff/v1/rank", "-d", json.dumps(report))
+    assert json.loads(reported) == {"reported": {"accepted": 1}}
+
+
+def test_connections_are_kept_alive_on_both_sides(fleet):
+    connection = http.client.HTTPConnection(fleet.http, timeout=30)
+    for _ in range(20):
+        connection.request("GET", "/kept", headers={"X-Tariff-Value": "0"})
+        response = connection.getresponse()
+        assert (response.status, response.read(), response.will_close) == (200, b"/kept?depth=100\n", False)
+    assert len({call.connection for call in fleet.calls("/kept")}) <= 2
+
+
+def test_a_4xx_is_the_callers_and_costs_one_call(fleet):
+    reply = fleet.ask("/missing?status=404", **VALUABLE)
+    assert reply.status == 404 and reply.body.startswith(b"/missing?status=404")
+    assert len(fleet.calls("/missing")) == 1
+
+
+def test_bad_input_gets_its_cause_and_reaches_no_service(fleet):
+    for status, words, reply in [
+        (400, "value must be a number from 0", fleet.ask("/bad", X_Tariff_Value=-1)),
+        (400, "value must be a number from 0", fleet.ask("/bad", X_Tariff_Value="nan")),
+        (400, "no product 'adz'", fleet.ask("/bad", X_Tariff_Product="adz")),
+        (400, "must be an HTTP request", fleet.ask("/tariff/v1/rank", b"{}")),
+        (413, "262144", fleet.ask("/bad", b"x" * 5_000_000)),
+        (431, "32768", fleet.ask("/bad", Cookie="x" * 40_000)),
+    ]:
+        assert (reply.status, words in reply.json()["error"]) == (status, True), reply.body
+    assert not fleet.calls("/bad")
+    fleet.await_depth("full")
+
+
+def test_the_ranking_api_takes_json(new_fleet):
+    scorers = "scorers.light = { item_cost_us = 1 }\ndepths.quick = { stages = [{ light = 100 }] }\n"
+    new_fleet.start_routers("format = 1\ndeadline_ms = 3000\nclasses.standard.lanes = 1\n" + scorers +
+                            "regions.local.hosts = { standard = 1 }\n")
+    new_fleet.start_role("host", "host", "--class", "standard", "--number", 0, "--ranker", "fennel")
+    new_fleet.await_log("gateway0", "ready\n")
+    request = '{"request_id": 5, "value": 2, "features": [200, 90, 1], "answer_items": 3}'
+    response = json.loads(curl(f"{new_fleet.http}/tariff/v1/rank", "-d", request))
+    assert (response["request_id"], len(response["answer"]["items"])) == ("5", 3)
+
+
+@pytest.mark.parametrize("status, reason",
+                         [(429, "RANKER_BUSY"), (503, "RANKER_BUSY"), (500, "RANKER_FAILED")])
+def test_a_service_that_cannot_answer_makes_a_503_with_the_reason(new_fleet, status, reason):
+    new_fleet.start_routers()
+    new_fleet.add_replica()
+    reply = new_fleet.ask(f"/?status={status}")
+    assert (reply.status, reply.headers["X-Tariff-Refusal"]) == (503, reason)
+    assert reply.json()["refusal"]["reason"] == reason
+
+
+def test_the_depth_goes_in_a_json_field_once_the_service_is_ready(new_fleet):
+    new_fleet.start_routers()
+    flags = ["--depth-field", "options.effort", "--depth-values", "100=low,1000=high", "--health-path", "/up"]
+    replica = new_fleet.add_replica(*flags, wait=False)
+    replica.status_for = lambda call: 503
+    new_fleet.await_log("host0", "/up answered 503")
+    assert new_fleet.ask("/early").status == 503 and not new_fleet.calls("/early")
+
+    replica.status_for = lambda call: 200
+    reply = new_fleet.await_depth("full", "/", b'{"id": 1.10, "options": {"effort": "max"}}', **VALUABLE)
+    assert reply.body == b'/\n{"id": 1.10, "options": {"effort": "high"}}'
+    assert "not JSON" in new_fleet.ask("/", b"id=1").json()["error"]
+
+
+def test_no_answer_is_lost_or_mixed_up_while_a_replica_restarts_and_threads_share_the_load(new_fleet):
+    new_fleet.start_routers()
+    new_fleet.add_gateway(1, "--threads", 2)
+    replica = new_fleet.add_replica()
+    new_fleet.add_replica()
+    new_fleet.await_log("gateway1", "serving on 2 threads")
+
+    def check(number):
+        if number == 100:
+            replica.stop()
+        reply = new_fleet.ask("/", b"%d" % number, f"{new_fleet.ip}:7481")
+        assert reply.status == 200 and reply.body.endswith(b"\n%d" % number)
+
+    with concurrent.futures.ThreadPoolExecutor(6) as pool:
+        list(pool.map(check, range(200)))
+    replica.start()
+    wait_for(lambda: new_fleet.ask().headers["X-Tariff-Host"] == "local/standard/0", "the replica's return")
+
+
+def test_a_stalled_service_gets_no_more_calls_than_it_has_lanes_and_then_serves_again(new_fleet):
+    new_fleet.start_routers()
+    replica = new_fleet.add_replica()
+    new_fleet.await_depth("full", **VALUABLE)
+    until = time.monotonic() + 5
+    during = []
+
+    def stall(call):
+        if time.monotonic() < until:
+            during.append(call)
+            time.sleep(max(until - time.monotonic(), 0))
+        return 200
+
+    replica.status_for = stall
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        replies = list(pool.map(lambda _: new_fleet.ask(X_Tariff_Timeout_Ms=1000), range(8)))
+    assert {reply.status for reply in replies} == {503}
+    new_fleet.await_depth("full", **VALUABLE)
+    assert 1 <= len(during) <= 2

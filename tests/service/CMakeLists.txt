@@ -1,0 +1,1 @@
+tariff_test(service_test tariff_service)

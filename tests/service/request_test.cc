@@ -1,0 +1,103 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "absl/strings/str_join.h"
+#include "tariff/service/json_field.h"
+#include "tariff/service/service_request.h"
+
+namespace tariff::service {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+constexpr const char* kUrl = "http://127.0.0.1:8000";
+
+std::string Sent(const ServiceOptions& options, const std::string& payload, const std::string& trace = "") {
+  const Service service = Service::From(options).value();
+  v1::RankRequest request;
+  request.set_payload(payload);
+  request.set_traceparent(trace);
+  const absl::StatusOr<ServiceRequest> made = ServiceRequest::Make(service, request);
+  return made.ok() ? made->Write(service.ValueFor(400).value_or("?"), FromMillis(120))
+                   : made.status().ToString();
+}
+
+std::string Set(const std::string& json, const std::vector<std::string>& path) {
+  const auto pieces = CutAroundField(json, path);
+  return pieces.ok() ? absl::StrJoin(*pieces, "400") : pieces.status().ToString();
+}
+
+TEST(ServiceRequest, ReplacesTheCallersOwnDepthHoweverItIsSpelled) {
+  EXPECT_EQ(Sent({.url = kUrl, .depth_query = "depth"},
+                 "GET /a?depth=9&q=%26&d%65pth=9&DEPTH&depths=1 HTTP/1.1\r\nCookie: a\r\n\r\n"),
+            "GET /a?q=%26&depths=1&depth=400 HTTP/1.1\r\nHost: 127.0.0.1:8000\r\nCookie: a\r\n"
+            "X-Tariff-Timeout-Ms: 120\r\n\r\n");
+  EXPECT_EQ(Sent({.url = kUrl, .depth_header = "X-Depth", .depth_values = {"100=low", "400=high"}},
+                 "POST /a?b HTTP/1.1\r\nx-depth: 9\r\nX_Depth: 9\r\nX-Tariff-Timeout-Ms: 9999\r\n\r\nbody"),
+            "POST /a?b HTTP/1.1\r\nHost: 127.0.0.1:8000\r\nX-Depth: high\r\nX-Tariff-Timeout-Ms: 120\r\n"
+            "Content-Length: 4\r\n\r\nbody");
+  EXPECT_THAT(
+      Sent({.url = kUrl, .depth_field = "a.b", .depth_values = {"400=high"}}, "POST / HTTP/1.1\r\n\r\n{}"),
+      EndsWith("Content-Length: 18\r\n\r\n{\"a\":{\"b\":\"high\"}}"));
+}
+
+TEST(ServiceRequest, NoPayloadChoosesTheAddressOrAddsAHeaderOrARequest) {
+  const ServiceOptions options{.url = kUrl, .depth_query = "depth"};
+  for (const char* payload :
+       {"GET http://other.test/ HTTP/1.1\r\n\r\n", "CONNECT other.test:80 HTTP/1.1\r\n\r\n",
+        "GET /a#b HTTP/1.1\r\n\r\n", "GET /a\nX: 1 HTTP/1.1\r\n\r\n", "GET / HTTP/1.1\r\nA: b\nC: d\r\n\r\n",
+        "GET / HTTP/1.1\r\nA: b\rC: d\r\n\r\n", "GET / HTTP/1.1\r\nA: b\r\n c\r\n\r\n",
+        "GET / HTTP/1.1\r\nHost : other.test\r\n\r\n", "{}", ""}) {
+    EXPECT_THAT(Sent(options, payload), StartsWith("INVALID_ARGUMENT")) << payload;
+  }
+  for (const std::string framing : {"Content-Length: 0", "Transfer-Encoding: chunked"}) {
+    EXPECT_EQ(Sent(options, "POST / HTTP/1.1\r\nHost: other.test\r\nUpgrade: h2c\r\n" + framing +
+                                "\r\n\r\nGET /b HTTP/1.1\r\n\r\n"),
+              "POST /?depth=400 HTTP/1.1\r\nHost: 127.0.0.1:8000\r\nX-Tariff-Timeout-Ms: 120\r\n"
+              "Content-Length: 19\r\n\r\nGET /b HTTP/1.1\r\n\r\n");
+  }
+  EXPECT_THAT(Sent(options, "GET / HTTP/1.1\r\n\r\n", "00-ab\r\nAdmin: 1"), Not(HasSubstr("Admin")));
+  EXPECT_THAT(Sent(options, "GET / HTTP/1.1\r\n\r\n", "00-ab"), HasSubstr("\r\ntraceparent: 00-ab\r\n"));
+}
+
+TEST(JsonField, IsSetAndEveryOtherByteStays) {
+  EXPECT_EQ(Set(R"({ "id": 123456789012345678901234, "x": 1.50, "s": "\u00e9" } )", {"depth"}),
+            R"({ "id": 123456789012345678901234, "x": 1.50, "s": "\u00e9" ,"depth":400} )");
+  EXPECT_EQ(
+      Set(R"({"depth" : -1e3,"a":[{"depth":1}],"b":{"depth":1},"d\u0065pth":"x","Depth":true})", {"depth"}),
+      R"({"depth" : 400,"a":[{"depth":1}],"b":{"depth":1},"d\u0065pth":400,"Depth":400})");
+  EXPECT_EQ(Set(R"({"Depth":7})", {"depth"}), R"({"Depth":400,"depth":400})");
+  EXPECT_EQ(Set(R"({"a":{"c":[1]},"b":2})", {"a", "b"}), R"({"a":{"c":[1],"b":400},"b":2})");
+  EXPECT_EQ(Set(R"({"a":{"b":2}})", {"a", "b"}), R"({"a":{"b":400}})");
+  EXPECT_EQ(Set(R"({"a":null})", {"a", "b", "c"}), R"({"a":{"b":{"c":400}}})");
+  const std::string deep = std::string(100'000, '[') + std::string(100'000, ']');
+  EXPECT_EQ(Set("{\"a\":" + deep + "}", {"depth"}), "{\"a\":" + deep + ",\"depth\":400}");
+}
+
+TEST(JsonField, RefusesABodyWithNoPlaceForIt) {
+  for (const char* json : {"[]", "5", R"({"a":5})", R"({"a":[]})", R"({"a":{"b":{}}})", R"({"a":{"b":[]}})"})
+    EXPECT_THAT(Set(json, {"a", "b"}), HasSubstr("in which a.b is absent")) << json;
+  for (const char* json : {"{", R"({"a":{"b":5)", "{} {}", "a=b"})
+    EXPECT_THAT(Set(json, {"a", "b"}), HasSubstr("not JSON")) << json;
+}
+
+TEST(Service, NamesTheFlagThatIsWrong) {
+  const auto flaw = [](const ServiceOptions& options) { return Service::From(options).status().ToString(); };
+  for (const char* url :
+       {"127.0.0.1:80", "https://a.test", "http://a.test/rank", "http://u@a.test", "http://a:b", "http://"})
+    EXPECT_THAT(flaw({.url = url, .depth_query = "d"}), HasSubstr("--service must be")) << url;
+  EXPECT_THAT(flaw({.url = kUrl}), HasSubstr("needs --depth-query"));
+  EXPECT_THAT(flaw({.url = kUrl, .depth_query = "a", .depth_field = "b"}), HasSubstr("only one"));
+  EXPECT_THAT(flaw({.url = kUrl, .depth_header = "Content-Length"}), HasSubstr("HTTP itself"));
+  EXPECT_THAT(flaw({.url = kUrl, .depth_header = "a\r\nb"}), HasSubstr("only letters"));
+  EXPECT_THAT(flaw({.url = kUrl, .depth_field = "a..b"}), HasSubstr("only letters"));
+  EXPECT_THAT(flaw({.url = kUrl, .depth_query = "a", .depth_values = {"low"}}), HasSubstr("ITEMS=VALUE"));
+  EXPECT_THAT(flaw({.url = kUrl, .depth_query = "a", .health_path = "up"}), HasSubstr("--health-path"));
+  EXPECT_EQ(Service::From({.url = "http://[::1]/", .depth_query = "a"})->address, "[::1]:80");
+}
+
+}  // namespace
+}  // namespace tariff::service

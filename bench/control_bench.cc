@@ -67,12 +67,12 @@ void PlanPlatform(benchmark::State& state) {
 }
 BENCHMARK(PlanPlatform)->ArgsProduct({{1, 4}, {0, 1}})->Iterations(3)->Unit(benchmark::kMillisecond);
 
-std::vector<wire::Work> SomeWork(PaperFleet& fleet) {
-  std::vector<wire::Work> requests;
+std::vector<frame::Work> SomeWork(PaperFleet& fleet) {
+  std::vector<frame::Work> requests;
   fleet.RunUntil(4);
-  fleet.observer = [&](const wire::Work& work) { requests.push_back(work); };
+  fleet.observer = [&](const frame::Work& work) { requests.push_back(work); };
   fleet.RunUntil(4.5);
-  fleet.observer = [](const wire::Work&) {};
+  fleet.observer = [](const frame::Work&) {};
   requests.resize(512);
   return requests;
 }
@@ -80,7 +80,7 @@ std::vector<wire::Work> SomeWork(PaperFleet& fleet) {
 // What a gateway does to choose a region.
 void Route(benchmark::State& state) {
   PaperFleet fleet = UnevenFleet(1);
-  std::vector<wire::Work> requests = SomeWork(fleet);
+  std::vector<frame::Work> requests = SomeWork(fleet);
   const std::unique_ptr<RegionRouter> router = MakeShareRouter(1);
   router->Adopt(Time{}, Snapshot::Make(fleet.snapshot().state()).value(), 0);
   size_t next = 0;
@@ -93,8 +93,7 @@ BENCHMARK(Route);
 // What a matcher does to count a request as demand.
 void RecordDemand(benchmark::State& state) {
   PaperFleet fleet = UnevenFleet(1);
-  std::vector<frame::Work> requests;
-  for (const wire::Work& work : SomeWork(fleet)) requests.push_back(AsFrame(work));
+  const std::vector<frame::Work> requests = SomeWork(fleet);
   DemandRecorder recorder;
   recorder.Adopt(fleet.snapshot());
   size_t next = 0;

@@ -4,6 +4,7 @@
 
 #include "learn/paper_loop.h"
 #include "tariff/economy/estimate.h"
+#include "tariff/frame/public_api.h"
 
 namespace tariff {
 namespace {
@@ -52,11 +53,12 @@ void LargestEstimate(benchmark::State& state) {
   }
   const LearnedModel learned(model, market.catalog());
   const std::vector<PaperMarket::Request> requests = market.Draw(64);
+  std::string scratch;
   for (size_t next = 0; state.KeepRunning(); ++next) {
     ByDepth gains{};
     ByScorer costs{};
-    learned.Apply(market.catalog(), requests[next % requests.size()].fields, 1, true, gains,
-                  std::span(costs).first(model.scorers_size()));
+    learned.Apply(market.catalog(), frame::ViewOf(requests[next % requests.size()].fields, scratch), 1, true,
+                  gains, std::span(costs).first(model.scorers_size()));
     benchmark::DoNotOptimize(gains);
   }
 }

@@ -5,6 +5,7 @@
 #include "lab/layout.h"
 #include "lab/traffic.h"
 #include "tariff/economy/message_estimate.h"
+#include "tariff/frame/public_api.h"
 #include "tariff/gateway/estimator.h"
 #include "tariff/matcher/market.h"
 #include "tariff/policy/succession.h"
@@ -43,11 +44,10 @@ void EstimateAndMatch(benchmark::State& state) {
   scenario.cell_hosts = 1000;
   const SnapshotPtr snapshot =
       Snapshot::Make(FirstState(lab::FirstPolicy(scenario, lab::Layout(scenario)))).value();
-  std::vector<wire::Work> works(4096);
+  std::vector<v1::RankRequest> requests(4096);
   lab::Traffic traffic(scenario, 0);
-  for (wire::Work& work : works) {
-    *work.mutable_request() = lab::ToRankRequest(scenario, traffic.Next().value_or(lab::Request{}));
-  }
+  for (v1::RankRequest& request : requests)
+    request = lab::ToRankRequest(scenario, traffic.Next().value_or(lab::Request{}));
   fennel::ValueModel model;
   Estimator estimator(&model);
   estimator.Adopt(snapshot);
@@ -58,13 +58,12 @@ void EstimateAndMatch(benchmark::State& state) {
   market->Adopt(now, snapshot, pools, {&product, 1});
 
   size_t next = 0;
+  std::string scratch;
   while (state.KeepRunning()) {
     now += Duration(20'000 / state.range(0));
-    wire::Work& work = works[next++ % works.size()];
-    work.clear_item_cost_us();
+    frame::Work work{.request = frame::ViewOf(requests[next++ % requests.size()], scratch)};
     benchmark::DoNotOptimize(estimator.Estimate(work));
-    if (const std::optional<Match> match =
-            market->Choose(now, pools, product, {.bid = BidOf(work)}, FromMillis(175))) {
+    if (const std::optional<Match> match = market->Choose(now, pools, product, work, FromMillis(175))) {
       pools[match->pool].hosts[match->host].Charge(now, match->cost, match->baseline_cost);
     }
   }

@@ -9,23 +9,19 @@
 namespace tariff {
 namespace {
 
-std::span<const float> View(const google::protobuf::RepeatedField<float>& list) {
-  return {list.data(), list.data() + list.size()};
-}
-
 class Demand : public testing::Test {
  protected:
   Demand() : fleet_(FourRegions({"rate = 2000", "rate = 2000", "rate = 0", "rate = 0"})) {
-    fleet_.observer = [&](const wire::Work& work) { requests_.push_back(work); };
+    fleet_.observer = [&](const frame::Work& work) { requests_.push_back(work); };
     fleet_.RunUntil(1);
     curves_.Follow(catalog());
   }
 
   const Catalog& catalog() const { return fleet_.snapshot().pipelines().first().catalog(); }
-  wire::Demand Record(std::span<const wire::Work> requests) const {
+  wire::Demand Record(std::span<const frame::Work> requests) const {
     DemandRecorder recorder;
     recorder.Adopt(fleet_.snapshot());
-    for (const wire::Work& work : requests) recorder.Add(fleet_.pipeline(), AsFrame(work));
+    for (const frame::Work& work : requests) recorder.Add(fleet_.pipeline(), work);
     wire::CellReport report;
     recorder.Flush(PaperFleet::kStep, report);
     return report.products(0).demand();
@@ -44,14 +40,14 @@ class Demand : public testing::Test {
   }
 
   PaperFleet fleet_;
-  std::vector<wire::Work> requests_;
+  std::vector<frame::Work> requests_;
   DemandCurves curves_;
 };
 
 TEST_F(Demand, OneCallersWildCostCountsForLittle) {
-  wire::Work wild = requests_.front();
-  wild.mutable_study()->set_cost_source(1);
-  wild.set_item_cost_us(0, 1e8F);
+  frame::Work wild = requests_.front();
+  wild.bid.study.Edit().set_cost_source(1);
+  wild.bid.item_cost_us[0] = 1e8F;
   curves_.Add(Record({&wild, 1}));
   EXPECT_LE(curves_.row(0).item_cost_us[0], 33 * catalog().scorers()[0].item_cost_us);
 }
@@ -62,8 +58,8 @@ TEST_F(Demand, CurvesOfTwoCellsAddUpToWhatTheirRequestsWouldBuy) {
   EXPECT_LT(curves_.size(), 600);
   for (const float price : {0.01F, 0.07F, 0.3F}) {
     double exact = 0;
-    for (const wire::Work& work : requests_) {
-      exact += Surplus(View(work.item_cost_us()), View(work.gain()), work.value(), price);
+    for (const frame::Work& work : requests_) {
+      exact += Surplus(work.bid.item_cost_us, work.bid.gain, work.bid.value, price);
     }
     double summed = 0;
     for (int row = 0; row < curves_.size(); ++row) {
@@ -75,9 +71,7 @@ TEST_F(Demand, CurvesOfTwoCellsAddUpToWhatTheirRequestsWouldBuy) {
 
 TEST_F(Demand, ACallersMarginLeavesTheSegmentAloneAndATripFromAbroadDoesNot) {
   const auto segment_after = [&](int passed_ms) {
-    wire::Work work = requests_[0];
-    work.set_entry_time_left_us(FromMillis(180 - passed_ms).count());
-    return SegmentOf(catalog(), work, FromMillis(180));
+    return SegmentOf(catalog(), requests_[0].bid, FromMillis(180 - passed_ms), FromMillis(180));
   };
   EXPECT_EQ(segment_after(18), segment_after(5));
   EXPECT_NE(segment_after(25), segment_after(5));
@@ -87,8 +81,7 @@ TEST_F(Demand, AJumpIsToldFromNoise) {
   DemandRecorder recorder;
   recorder.Adopt(fleet_.snapshot());
   const auto add = [&](int count) {
-    for (const wire::Work& work : std::span(requests_).first(count))
-      recorder.Add(fleet_.pipeline(), AsFrame(work));
+    for (const frame::Work& work : std::span(requests_).first(count)) recorder.Add(fleet_.pipeline(), work);
   };
   wire::CellReport report;
   add(500);

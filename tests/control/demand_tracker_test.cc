@@ -11,7 +11,7 @@ namespace {
 class Tracker : public testing::Test {
  protected:
   Tracker() : fleet_(FourRegions({"rate = 10", "rate = 0", "rate = 0", "rate = 0"})) {
-    fleet_.observer = [&](const wire::Work& work) { work_ = work; };
+    fleet_.observer = [&](const frame::Work& work) { work_ = work; };
     fleet_.RunUntil(1);
     Run(10, 500, 0);
   }
@@ -31,8 +31,8 @@ class Tracker : public testing::Test {
     const std::string& region = fleet_.snapshot().policy().regions(index).name();
     DemandRecorder recorder;
     recorder.Adopt(fleet_.snapshot());
-    work_.set_segment((age_ << 14) + 1 + index);
-    for (int request = 0; request < requests; ++request) recorder.Add(fleet_.pipeline(), AsFrame(work_));
+    work_.entry.segment = (age_ << 14) + 1 + index;
+    for (int request = 0; request < requests; ++request) recorder.Add(fleet_.pipeline(), work_);
     wire::CellReport report;
     report.set_matcher(region + std::to_string(seat));
     report.set_region(region);
@@ -52,7 +52,7 @@ class Tracker : public testing::Test {
   }
 
   PaperFleet fleet_;
-  wire::Work work_;
+  frame::Work work_;
   uint32_t age_ = 0;
   Time now_;
   ReportBook reports_;
@@ -113,9 +113,9 @@ TEST_F(Tracker, DemandStaysWithItsRegionWhenRegionsChangePlaces) {
 }
 
 TEST_F(Tracker, APlanJustAfterARegionIsRemovedKnowsNoDemandThere) {
-  work_.set_entry_region(3);
+  work_.entry.region = 3;
   Run(10, 500, 0);
-  work_.set_entry_region(0);
+  work_.entry.region = 0;
   Report(2, 0, 10);
   tracker_.Update(now_ + PaperFleet::kStep, fleet_.snapshot(), reports_);
   const SnapshotPtr next = Edited(fleet_.snapshot(), [](wire::Policy& policy) {

@@ -12,7 +12,7 @@
 #include "lab/layout.h"
 #include "lab/traffic.h"
 #include "tariff/control/planner.h"
-#include "tariff/frame/messages.h"
+#include "tariff/frame/public_api.h"
 #include "tariff/gateway/estimator.h"
 #include "tariff/policy/demand_recorder.h"
 #include "tariff/policy/planned_routes.h"
@@ -35,11 +35,13 @@ inline void AddRun(DemandKey first, std::initializer_list<uint32_t> shares, wire
   plan.mutable_products(0)->mutable_shares()->Add(shares.begin(), shares.end());
 }
 
-inline frame::Work AsFrame(const wire::Work& work) {
+// It has the request's bid, and not the request.
+inline frame::Work Estimated(Estimator& estimator, const v1::RankRequest& request) {
   std::string scratch;
-  frame::Work view = frame::WorkOf(work, scratch);
-  view.request = {};
-  return view;
+  frame::Work work{.request = frame::ViewOf(request, scratch)};
+  estimator.Estimate(work).IgnoreError();
+  work.request = {};
+  return work;
 }
 
 // A planner with real traffic, routers and recorders, and no hosts or network. Matchers report twice a second
@@ -97,7 +99,7 @@ class PaperFleet {
   // Regions that send no reports.
   std::set<std::string> mute;
   // Sees each request.
-  std::function<void(const wire::Work&)> observer = [](const wire::Work&) {};
+  std::function<void(const frame::Work&)> observer = [](const frame::Work&) {};
 
  private:
   void Step() {
@@ -122,15 +124,13 @@ class PaperFleet {
 
   void Serve(int region, std::vector<DemandRecorder>& recorders) {
     for (auto& next = next_[region]; next && Time(next->due) < now_; next = traffic_[region].Next()) {
-      wire::Work work;
-      *work.mutable_request() = lab::ToRankRequest(scenario_, *next);
-      estimator_.Estimate(work).IgnoreError();
-      work.set_entry_region(region);
-      work.set_entry_time_left_us(scenario_.deadline.count() * 95 / 100);
+      frame::Work work = Estimated(estimator_, lab::ToRankRequest(scenario_, *next));
+      work.entry.region = region;
+      work.entry.time_left = scenario_.deadline * 95 / 100;
       RegionRouter& router = *routers_[region][random_.Next() % routers_[region].size()];
       const int to = router.Route(Time(next->due), work, ~RegionSet{0}, 0);
       ++flows_.back()[region][to];
-      recorders[to].Add(*snapshot_->pipelines().all().front(), AsFrame(work));
+      recorders[to].Add(*snapshot_->pipelines().all().front(), work);
       observer(work);
     }
   }

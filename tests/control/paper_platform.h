@@ -135,11 +135,9 @@ class PaperPlatform {
     fennel::ValueModel model;
     Estimator estimator(&model, 0, IdOfProduct(Name(product)));
     estimator.Adopt(snapshot_);
-    for (wire::Work& work : samples_.emplace_back(500 + 10'000 / (product + 1))) {
-      *work.mutable_request() = lab::ToRankRequest(alone, traffic.Next().value_or(lab::Request{}));
-      estimator.Estimate(work).IgnoreError();
-      work.set_entry_time_left_us(scenario_.Deadline(product).count() * 95 / 100);
-      work.clear_request();
+    for (frame::Work& work : samples_.emplace_back(500 + 10'000 / (product + 1))) {
+      work = Estimated(estimator, lab::ToRankRequest(alone, traffic.Next().value_or(lab::Request{})));
+      work.entry.time_left = scenario_.Deadline(product) * 95 / 100;
     }
   }
 
@@ -207,12 +205,11 @@ class PaperPlatform {
         const double rate = share * scenario_.regions[entry].PeakRate();
         const auto gap = [&] { return -std::log(1 - random_.Uniform()) / rate; };
         for (double second = gap(); second < Seconds(kStep); second += gap()) {
-          wire::Work& work = samples_[product][random_.Next() % samples_[product].size()];
-          work.set_entry_region(entry);
+          frame::Work& work = samples_[product][random_.Next() % samples_[product].size()];
+          work.entry.region = entry;
           const int to = regions_[entry].router->Route(now_ + FromSeconds(second), work, ~RegionSet{0}, 0);
           const Pool& pool = *wheels[to].lower_bound(wheels[to].rbegin()->first * random_.Uniform())->second;
-          regions_[to].matchers[pool.matchers[random_.Next() % pool.matchers.size()]].Add(pipeline,
-                                                                                          AsFrame(work));
+          regions_[to].matchers[pool.matchers[random_.Next() % pool.matchers.size()]].Add(pipeline, work);
         }
       }
     }
@@ -287,7 +284,7 @@ class PaperPlatform {
   Size size_;
   lab::Scenario scenario_;
   SnapshotPtr snapshot_;
-  std::vector<std::vector<wire::Work>> samples_;  // by product
+  std::vector<std::vector<frame::Work>> samples_;  // by product
   std::deque<Region> regions_;
   Random random_{1};
   Time now_;

@@ -17,7 +17,7 @@ enum Region { kEast, kCentral, kWest, kEurope };
 class CheapRegion : public testing::Test {
  protected:
   CheapRegion() : fleet_(FourRegions({"rate = 3400", "rate = 600", "rate = 3400", "rate = 2800"}, "", 2)) {
-    fleet_.observer = [&](const wire::Work& work) { work_ = work; };
+    fleet_.observer = [&](const frame::Work& work) { work_ = work; };
     fleet_.RunUntil(4);
     for (const wire::Plan::Region& region : fleet_.plan().regions()) {
       const wire::Quantities& planned = region.routes().quantities();
@@ -33,7 +33,7 @@ class CheapRegion : public testing::Test {
   }
 
   PaperFleet fleet_;
-  wire::Work work_;
+  frame::Work work_;
   std::vector<Turnout> turnouts_;
 };
 
@@ -119,7 +119,7 @@ TEST_F(CheapRegion, RecalledWorkCountsInNoTurnout) {
   int turnout = 0;
   for (int request = 0; request < 1000; ++request) {
     EXPECT_NE(router->Route(Time{}, work_, 0xF, 0), kCentral);
-    turnout += work_.turnout() ? 1 : 0;
+    turnout += work_.entry.turnout ? 1 : 0;
   }
   EXPECT_NEAR(turnout, 500, 10);
 }

@@ -15,7 +15,7 @@ class Routers : public testing::Test {
   Routers() {
     const std::string rate = "rate = 100";
     PaperFleet fleet(FourRegions({rate, rate, rate, rate}));
-    fleet.observer = [&](const wire::Work& work) { work_ = work; };
+    fleet.observer = [&](const frame::Work& work) { work_ = work; };
     fleet.RunUntil(0.5);
     state_ = fleet.snapshot().state();
     state_.mutable_plan()->clear_products();
@@ -42,7 +42,7 @@ class Routers : public testing::Test {
   }
 
   wire::State state_;
-  wire::Work work_;
+  frame::Work work_;
   Time now_;
 };
 

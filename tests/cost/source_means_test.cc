@@ -12,19 +12,19 @@ namespace {
 // The sample policy's scorers cost 10 and 200.
 class Statements : public testing::Test {
  protected:
-  wire::Work Send(std::array<float, 2> costs, std::string_view surface = "feed") {
-    wire::Work work;
-    work.set_layout(snapshot_->pipelines().first().catalog().layout());
+  frame::Bid Send(std::array<float, 2> costs, std::string_view surface = "feed") {
+    frame::Bid bid;
+    bid.layout = snapshot_->pipelines().first().catalog().layout();
     means_.Forecast(snapshot_->pipelines().first().catalog(), {"caller", surface}, stated_, costs,
-                    *work.mutable_study());
-    work.mutable_item_cost_us()->Add(costs.begin(), costs.end());
-    return work;
+                    bid.study.Edit());
+    bid.item_cost_us.assign(costs.begin(), costs.end());
+    return bid;
   }
   // 0 for a scorer that was not run.
-  void Answer(const wire::Work& work, const std::array<float, 2>& truth) {
+  void Answer(const frame::Bid& bid, const std::array<float, 2>& truth) {
     v1::Measured measured;
     measured.mutable_item_cost_us()->Add(truth.begin(), truth.end());
-    means_.OnAnswer(snapshot_->pipelines().first().catalog(), work, measured);
+    means_.OnAnswer(snapshot_->pipelines().first().catalog(), bid, measured);
   }
 
   // Two probes, a second apart, find the same.
@@ -36,13 +36,11 @@ class Statements : public testing::Test {
   }
 
   // What its host sizes and meters the scorer's first call by.
-  static float Metered(const wire::Work& work, int scorer) {
-    const auto& usual = work.study().usual_cost_us();
-    return std::max(work.item_cost_us(scorer), usual.empty() ? 0 : usual[scorer]);
+  static float Metered(const frame::Bid& bid, int scorer) {
+    const auto& usual = bid.study->usual_cost_us();
+    return std::max(bid.item_cost_us[scorer], usual.empty() ? 0 : usual[scorer]);
   }
-  static bool Probed(const wire::Work& work, int scorer) {
-    return Has(work.study().probed_scorers(), scorer);
-  }
+  static bool Probed(const frame::Bid& bid, int scorer) { return Has(bid.study->probed_scorers(), scorer); }
   void Tick(Duration since_start) { means_.Tick(Time() + since_start); }
 
   // The first scorer usually costs 100. One request in `every` truly costs `cheap`, and one in five is
@@ -51,9 +49,9 @@ class Statements : public testing::Test {
     Answer(Send({100, 200}), {100, 200});
     for (int request = 0; request < 500; ++request) {
       const float truth = request % every == every - 1 ? cheap : 100;
-      const wire::Work work = Send({request % 5 == 4 ? truth / 100 : truth, 200});
-      ASSERT_GT(Metered(work, 0), truth * share_of_truth) << request;
-      Answer(work, {truth, 200});
+      const frame::Bid bid = Send({request % 5 == 4 ? truth / 100 : truth, 200});
+      ASSERT_GT(Metered(bid, 0), truth * share_of_truth) << request;
+      Answer(bid, {truth, 200});
     }
   }
 
@@ -67,11 +65,11 @@ TEST_F(Statements, ComeToTheTruthInAnyUnitAndKeepTheirProportions) {
     const std::string surface = std::to_string(unit);
     for (int request = 0; request < 200; ++request) {
       const float size = request % 2 == 0 ? 0.5F : 4;
-      const wire::Work work = Send({10 * size * unit, 200 * size * unit}, surface);
-      Answer(work, {10 * size, 200 * size});
+      const frame::Bid bid = Send({10 * size * unit, 200 * size * unit}, surface);
+      Answer(bid, {10 * size, 200 * size});
       if (request < 100) continue;
-      EXPECT_NEAR(work.item_cost_us(0) / size, 10, 1) << unit;
-      EXPECT_NEAR(work.item_cost_us(1) / size, 200, 20) << unit;
+      EXPECT_NEAR(bid.item_cost_us[0] / size, 10, 1) << unit;
+      EXPECT_NEAR(bid.item_cost_us[1] / size, 200, 20) << unit;
     }
   }
 }
@@ -83,11 +81,11 @@ TEST_F(Statements, AreOnlyRelative) {
     const auto size = [&] { return static_cast<float>(std::exp(8 * std::pow(random.Uniform(), 4))); };
     const std::array stated{size(), size()};
     const std::array truth{10 * stated[0], random.Uniform() < 0.5 ? 0 : 200 * size()};
-    const wire::Work plain = Send(stated, "plain");
-    const wire::Work scaled = Send({stated[0] * 0x1p40F, stated[1] * 0x1p-30F}, "scaled");
-    ASSERT_THAT(scaled.item_cost_us(), testing::ElementsAreArray(plain.item_cost_us())) << request;
-    ASSERT_EQ(scaled.study().probed_scorers(), plain.study().probed_scorers()) << request;
-    for (const wire::Work* work : {&plain, &scaled}) Answer(*work, truth);
+    const frame::Bid plain = Send(stated, "plain");
+    const frame::Bid scaled = Send({stated[0] * 0x1p40F, stated[1] * 0x1p-30F}, "scaled");
+    ASSERT_THAT(scaled.item_cost_us, testing::ElementsAreArray(plain.item_cost_us)) << request;
+    ASSERT_EQ(scaled.study->probed_scorers(), plain.study->probed_scorers()) << request;
+    for (const frame::Bid* bid : {&plain, &scaled}) Answer(*bid, truth);
   }
 }
 
@@ -96,15 +94,15 @@ TEST_F(Statements, AreProbedAtThePolicysFigureUntilOneIsMeasured) {
     const std::string surface = std::to_string(stated);
     for (int request = 0; request < 100; ++request) {
       Tick(std::chrono::seconds(request));
-      const wire::Work work = Send({stated, 200}, surface);
-      EXPECT_FLOAT_EQ(work.item_cost_us(0), 10);
-      EXPECT_TRUE(Probed(work, 0));
+      const frame::Bid bid = Send({stated, 200}, surface);
+      EXPECT_FLOAT_EQ(bid.item_cost_us[0], 10);
+      EXPECT_TRUE(Probed(bid, 0));
     }
     Answer(Send({stated, 200}, surface), {70, 0});
-    const wire::Work work = Send({stated, 200}, surface);
-    EXPECT_FLOAT_EQ(work.item_cost_us(0), 70);
-    EXPECT_FALSE(Probed(work, 0));
-    EXPECT_TRUE(Probed(work, 1));
+    const frame::Bid bid = Send({stated, 200}, surface);
+    EXPECT_FLOAT_EQ(bid.item_cost_us[0], 70);
+    EXPECT_FALSE(Probed(bid, 0));
+    EXPECT_TRUE(Probed(bid, 1));
   }
 }
 
@@ -114,26 +112,26 @@ TEST_F(Statements, KeepTheirMeansThroughAChangeOfPolicy) {
   policy.mutable_scorers()->SwapElements(0, 1);
   policy.mutable_scorers(0)->set_item_cost_us(3);
   snapshot_ = Snapshot::Make(FirstState(policy)).value();
-  EXPECT_THAT(Send({1, 1}).item_cost_us(), testing::ElementsAre(900, 70));
+  EXPECT_THAT(Send({1, 1}).item_cost_us, testing::ElementsAre(900, 70));
 }
 
 TEST_F(Statements, InANewUnitThatNoHostRunsAreProbedAtTheUsualCost) {
   for (int request = 0; request < 100; ++request) Answer(Send({10, 200}), {20, 200});
   for (int request = 0; request < 40; ++request)
-    EXPECT_GT(Send({1e7F, 200}).item_cost_us(0), 1e7F) << "it may be a burst";
+    EXPECT_GT(Send({1e7F, 200}).item_cost_us[0], 1e7F) << "it may be a burst";
   Tick(FromMillis(500));
-  const wire::Work probe = Send({1e7F, 200});
+  const frame::Bid probe = Send({1e7F, 200});
   EXPECT_TRUE(Probed(probe, 0));
-  EXPECT_NEAR(probe.item_cost_us(0), 20, 1);
+  EXPECT_NEAR(probe.item_cost_us[0], 20, 1);
   EXPECT_GT(Metered(probe, 0), 1e7F);
   Answer(probe, {20, 0});
-  EXPECT_NEAR(Send({2e7F, 200}).item_cost_us(0), 40, 1);
+  EXPECT_NEAR(Send({2e7F, 200}).item_cost_us[0], 40, 1);
 }
 
 TEST_F(Statements, OneWildStatementMovesNoOther) {
   for (int request = 0; request < 100; ++request) Answer(Send({10, 200}), {10, 200});
   Send({1e8F, 200});
-  EXPECT_NEAR(Send({10, 200}).item_cost_us(0), 10, 1);
+  EXPECT_NEAR(Send({10, 200}).item_cost_us[0], 10, 1);
 }
 
 TEST_F(Statements, AChangeOfUnitIsNoticedWithinThreeRequestsHoweverFewCameBefore) {
@@ -141,36 +139,36 @@ TEST_F(Statements, AChangeOfUnitIsNoticedWithinThreeRequestsHoweverFewCameBefore
     const std::string surface = std::to_string(before);
     for (int request = 0; request < before; ++request) Answer(Send({10, 200}, surface), {10, 200});
     for (int request = 0; request < 3; ++request) Answer(Send({1e4F, 2e5F}, surface), {10, 200});
-    EXPECT_NEAR(Send({1e4F, 2e5F}, surface).item_cost_us(0), 10, 1) << before;
+    EXPECT_NEAR(Send({1e4F, 2e5F}, surface).item_cost_us[0], 10, 1) << before;
   }
 }
 
 TEST_F(Statements, ManyRequestsInFlightCorrectAnErrorOnce) {
-  std::vector<wire::Work> sent(1000);
-  for (wire::Work& work : sent) work = Send({60, 200});
-  for (const wire::Work& work : sent) {
-    Answer(work, {10, 0});
+  std::vector<frame::Bid> sent(1000);
+  for (frame::Bid& bid : sent) bid = Send({60, 200});
+  for (const frame::Bid& bid : sent) {
+    Answer(bid, {10, 0});
     Send({60, 200});
   }
-  EXPECT_NEAR(Send({60, 200}).item_cost_us(0), 10, 1);
+  EXPECT_NEAR(Send({60, 200}).item_cost_us[0], 10, 1);
 }
 
 TEST_F(Statements, AScorerThatWasOnceMeasuredTooDearToRunIsOfferedAgain) {
   Establish({10, 200}, {10, 4000});
-  EXPECT_GT(Send({10, 200}).item_cost_us(1), 3000);
+  EXPECT_GT(Send({10, 200}).item_cost_us[1], 3000);
   for (int request = 0; request < 40; ++request) {
-    const wire::Work work = Send({10, 200});
-    Answer(work, {10, work.item_cost_us(1) < 300 ? 200.F : 0});
+    const frame::Bid bid = Send({10, 200});
+    Answer(bid, {10, bid.item_cost_us[1] < 300 ? 200.F : 0});
   }
-  EXPECT_NEAR(Send({10, 200}).item_cost_us(1), 200, 1);
+  EXPECT_NEAR(Send({10, 200}).item_cost_us[1], 200, 1);
 }
 
 TEST_F(Statements, ProbesThatMetOneStallDecideNothingBeforeOrAfterASoundOne) {
-  const wire::Work probe = Send({10, 200});
+  const frame::Bid probe = Send({10, 200});
   for (const bool measured : {false, true}) {
     if (measured) Answer(probe, {10, 200});
     for (int lane = 0; lane < 4; ++lane) Answer(probe, {10, 1e5F});
-    const wire::Work next = Send({10, 200});
+    const frame::Bid next = Send({10, 200});
     EXPECT_NEAR(Metered(next, 1), 200, 1);
     EXPECT_NE(Probed(next, 1), measured);
   }
@@ -183,9 +181,9 @@ TEST_F(Statements, ARequestThatIsTrulyFarDearerIsMeteredAtItsCost) {
       for (int request = 0; request < 100; ++request)
         Answer(Send({10 * unit, 200 * unit}, surface), {10, 200});
       for (int in_a_row = 0; in_a_row < 6; ++in_a_row) {
-        const wire::Work work = Send({2000 * unit, 40'000 * unit}, surface);
-        EXPECT_GT(Metered(work, 0), 1900) << unit;
-        EXPECT_GT(Metered(work, 1), 38'000) << unit;
+        const frame::Bid bid = Send({2000 * unit, 40'000 * unit}, surface);
+        EXPECT_GT(Metered(bid, 0), 1900) << unit;
+        EXPECT_GT(Metered(bid, 1), 38'000) << unit;
       }
     }
   }
@@ -201,10 +199,10 @@ TEST_F(Statements, AScorerThatIsTrulyTooDearIsSeldomProbed) {
   int probes = 0;
   for (int request = 0; request < 2000; ++request) {
     Tick(FromMillis(100) * request);
-    const wire::Work work = Send({600, 12'000});
-    probes += Probed(work, 1) ? 1 : 0;
-    EXPECT_GT(Metered(work, 1), 10'000);
-    Answer(work, {600, Probed(work, 1) ? 12'000.F : 0});
+    const frame::Bid bid = Send({600, 12'000});
+    probes += Probed(bid, 1) ? 1 : 0;
+    EXPECT_GT(Metered(bid, 1), 10'000);
+    Answer(bid, {600, Probed(bid, 1) ? 12'000.F : 0});
   }
   EXPECT_THAT(probes, testing::AllOf(testing::Ge(1), testing::Le(3)));
 }
@@ -212,14 +210,14 @@ TEST_F(Statements, AScorerThatIsTrulyTooDearIsSeldomProbed) {
 TEST_F(Statements, AScorerThatIsTrulyTooDearStaysDearThoughItIsNeverRun) {
   Establish({600, 12'000}, {600, 12'000});
   for (int request = 0; request < 200; ++request) Answer(Send({600, 12'000}), {600, 0});
-  EXPECT_GT(Send({600, 12'000}).item_cost_us(1), 12'000 / 4);
+  EXPECT_GT(Send({600, 12'000}).item_cost_us[1], 12'000 / 4);
 }
 
 // The first cost is in milliseconds, and the second is left at the policy's figure.
 TEST_F(Statements, AScorerThatIsLeftOutIsNotInTheCallersUnit) {
   stated_ = 0b01;
   for (int request = 0; request < 200; ++request) Answer(Send({0.01F, 200}), {10, 0});
-  EXPECT_NEAR(Send({0.01F, 200}).item_cost_us(1), 200, 100);
+  EXPECT_NEAR(Send({0.01F, 200}).item_cost_us[1], 200, 100);
 }
 
 TEST_F(Statements, ThatShareCallsAreTimedOnceASecondAtMost) {
@@ -227,7 +225,7 @@ TEST_F(Statements, ThatShareCallsAreTimedOnceASecondAtMost) {
   int timed = 0;
   for (int request = 0; request < 10'000; ++request) {
     Tick(FromMillis(1) * request);
-    timed += Has(Send({10, 200}).study().timed_scorers(), 0) ? 1 : 0;
+    timed += Has(Send({10, 200}).study->timed_scorers(), 0) ? 1 : 0;
   }
   EXPECT_EQ(timed, 10);
 }
@@ -245,11 +243,11 @@ TEST_F(Statements, AFewDearRequestsInARowAreNotTakenForAnotherUnit) {
     for (int request = 0; request < 1000; ++request) {
       means_.Tick(Time() + FromMillis(20) * request);
       const float size = request % 100 >= 97 ? times : 1;
-      const wire::Work work = Send({1e4F * size, 2e5F * size}, std::to_string(times));
-      if (size < 10) Answer(work, {10 * size, 200 * size});
+      const frame::Bid bid = Send({1e4F * size, 2e5F * size}, std::to_string(times));
+      if (size < 10) Answer(bid, {10 * size, 200 * size});
       if (request == 0) continue;
-      EXPECT_FALSE(Probed(work, 0));
-      EXPECT_LT(Metered(work, 0), 60 * size) << request;
+      EXPECT_FALSE(Probed(bid, 0));
+      EXPECT_LT(Metered(bid, 0), 60 * size) << request;
     }
   }
 }
@@ -257,10 +255,10 @@ TEST_F(Statements, AFewDearRequestsInARowAreNotTakenForAnotherUnit) {
 TEST_F(Statements, ThatVaryWidelyAndTrulyNeedNoCallsOfTheirOwn) {
   for (int request = 0; request < 500; ++request) {
     const float size = request % 5 == 0 ? 1 : 12;
-    const wire::Work work = Send({10 * size, 200 * size});
-    Answer(work, {10 * size, 200 * size});
+    const frame::Bid bid = Send({10 * size, 200 * size});
+    Answer(bid, {10 * size, 200 * size});
     if (request <= 50) continue;
-    EXPECT_EQ(work.study().probed_scorers() | work.study().timed_scorers(), 0);
+    EXPECT_EQ(bid.study->probed_scorers() | bid.study->timed_scorers(), 0);
   }
 }
 

@@ -16,11 +16,11 @@ TEST(Estimator, WithoutAModelEachRequestKeepsItsOwnValue) {
   Estimator estimator(nullptr);
   estimator.Adopt(Snapshot::Make(FirstState(policy)).value());
   for (const float value : {100.F, 0.F, 3.F}) {
-    wire::Work work;
-    work.mutable_request()->set_value(value);
+    frame::Work work;
+    work.request.value = value;
     ASSERT_TRUE(estimator.Estimate(work).ok());
-    EXPECT_TRUE(work.blind());
-    EXPECT_EQ(work.value(), value);
+    EXPECT_TRUE(work.bid.blind);
+    EXPECT_EQ(work.bid.value, value);
     EXPECT_FALSE(estimator.FellBack(work)) << "that would raise TariffValueModelFailing";
   }
 }
@@ -33,35 +33,35 @@ class WithoutQualities : public testing::Test {
             .value());
   }
 
-  wire::Work Estimate(const std::map<std::string, float>& quality,
-                      const std::map<std::string, float>& costs = {}) {
-    wire::Work work;
-    if (!quality.empty()) {
-      v1::Estimate& estimate = *work.mutable_request()->mutable_estimate();
-      estimate.mutable_quality()->insert(quality.begin(), quality.end());
-      estimate.mutable_item_cost_us()->insert(costs.begin(), costs.end());
-    }
+  frame::Work Estimate(const std::map<std::string, float>& quality,
+                       const std::map<std::string, float>& costs = {}) {
+    frame::Work work;
+    v1::Estimate estimate;
+    estimate.mutable_quality()->insert(quality.begin(), quality.end());
+    estimate.mutable_item_cost_us()->insert(costs.begin(), costs.end());
+    const std::string serialized = estimate.SerializeAsString();
+    if (!quality.empty()) work.request.estimate = serialized;
     EXPECT_TRUE(estimator_.Estimate(work).ok());
     return work;
   }
 
-  std::string Warning(const wire::Work& work) {
-    v1::Answer answer;
+  std::string Warning(const frame::Work& work) {
+    frame::Answer answer;
     estimator_.OnAnswer(work, answer);
-    return answer.warning();
+    return answer.tail->warning();
   }
 
   Estimator estimator_{nullptr};
 };
 
 TEST_F(WithoutQualities, GainsAreGuessedOnlyUntilTheFleetsMeanEstimateIsKnown) {
-  const wire::Work guessed = Estimate({});
-  EXPECT_FLOAT_EQ(guessed.gain(1), std::log(2.F));
+  const frame::Work guessed = Estimate({});
+  EXPECT_FLOAT_EQ(guessed.bid.gain[1], std::log(2.F));
   wire::Learning learning;
-  learning.mutable_guidance()->set_layout(guessed.layout());
+  learning.mutable_guidance()->set_layout(guessed.bid.layout);
   for (const float gain : {0.F, 0.002F}) learning.mutable_guidance()->add_mean_gain(gain);
   estimator_.OnGuidance({}, learning.guidance());
-  EXPECT_FLOAT_EQ(Estimate({}).gain(1), 0.002);
+  EXPECT_FLOAT_EQ(Estimate({}).bid.gain[1], 0.002);
 }
 
 TEST_F(WithoutQualities, AFrozenModelIsNotReplacedByOneThatWasOnItsWay) {
@@ -109,12 +109,12 @@ TEST(Estimator, AModelMayLeaveTheQualitiesToThePolicy) {
     estimator.Adopt(Snapshot::Make(FirstState(policy)).value());
     for (const float value : {100.F, 0.F, 3.F}) {
       if (value == 3) model.deep = 5;
-      wire::Work work;
-      work.mutable_request()->set_value(value);
+      frame::Work work;
+      work.request.value = value;
       ASSERT_TRUE(estimator.Estimate(work).ok());
-      EXPECT_EQ(work.value(), value);
-      EXPECT_EQ(work.item_cost_us(0), 7);
-      EXPECT_FLOAT_EQ(work.gain(1), stated ? model.deep.value_or(2) - 1 : std::log(2.F));
+      EXPECT_EQ(work.bid.value, value);
+      EXPECT_EQ(work.bid.item_cost_us[0], 7);
+      EXPECT_FLOAT_EQ(work.bid.gain[1], stated ? model.deep.value_or(2) - 1 : std::log(2.F));
       EXPECT_FALSE(estimator.FellBack(work));
     }
   }
@@ -126,14 +126,14 @@ TEST(Estimator, GatewaysWithOneSeedGiveReceiptsThatDiffer) {
     estimator.Adopt(
         Snapshot::Make(FirstState(LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value()))
             .value());
-    wire::Work work;
-    work.set_key(key);
-    work.mutable_request()->set_receipt(true);
+    frame::Work work;
+    work.attempt.key = key;
+    work.request.receipt = true;
     EXPECT_TRUE(estimator.Estimate(work).ok());
-    v1::Answer answer;
-    answer.set_depth("200_none");
+    frame::Answer answer;
+    answer.depth = "200_none";
     estimator.OnAnswer(work, answer);
-    return answer.receipt();
+    return answer.tail->receipt();
   };
   EXPECT_NE(receipt(1), receipt(2)) << "the learner would take the second for a repeat";
 }

@@ -25,13 +25,13 @@ wire::Policy ThreeDepths() {
   return policy;
 }
 
-wire::Work Assign(const wire::Policy& policy, const wire::Guidance& guidance, DepthSet offered,
-                  uint64_t seed = 1) {
+frame::Work Assign(const wire::Policy& policy, const wire::Guidance& guidance, DepthSet offered,
+                   uint64_t seed = 1) {
   Experiments experiments(seed);
   const SnapshotPtr snapshot = Snapshot::Make(FirstState(policy)).value();
   experiments.Adopt(*snapshot, snapshot->pipelines().Named(""));
-  wire::Work work;
-  work.mutable_gain()->Resize(3, 0);
+  frame::Work work;
+  work.bid.gain.resize(3, 0);
   experiments.Assign(guidance, offered, 1, work);
   return work;
 }
@@ -39,10 +39,10 @@ wire::Work Assign(const wire::Policy& policy, const wire::Guidance& guidance, De
 TEST(Experiments, ExploringGivesNoGainToADepthOnTheWayThatWasLeftOut) {
   wire::Guidance guidance;
   for (const float share : {0.F, 0.F, 1.F}) guidance.add_explore(share);
-  EXPECT_GT(Assign(ThreeDepths(), guidance, 0b111).gain(kWide), 0);
-  const wire::Work work = Assign(ThreeDepths(), guidance, 0b101);
-  EXPECT_EQ(work.gain(kWide), 0);
-  EXPECT_GT(work.gain(kDeep), 0);
+  EXPECT_GT(Assign(ThreeDepths(), guidance, 0b111).bid.gain[kWide], 0);
+  const frame::Work work = Assign(ThreeDepths(), guidance, 0b101);
+  EXPECT_EQ(work.bid.gain[kWide], 0);
+  EXPECT_GT(work.bid.gain[kDeep], 0);
 }
 
 TEST(Experiments, ARequestThatCannotGetTheHoldoutsDepthIsOnNeitherSide) {
@@ -53,10 +53,10 @@ TEST(Experiments, ARequestThatCannotGetTheHoldoutsDepthIsOnNeitherSide) {
   disabled.mutable_scorers(1)->set_disabled(true);
   int held_out = 0;
   for (uint64_t seed = 0; seed < 40; ++seed) {
-    held_out += Assign(policy, {}, 0b111, seed).study().holdout() ? 1 : 0;
-    for (const wire::Work& work : {Assign(policy, {}, 0b011, seed), Assign(disabled, {}, 0b111, seed)}) {
-      EXPECT_EQ(work.gain(kDeep), 0);
-      EXPECT_TRUE(work.study().outside_holdout());
+    held_out += Assign(policy, {}, 0b111, seed).bid.study->holdout() ? 1 : 0;
+    for (const frame::Work& work : {Assign(policy, {}, 0b011, seed), Assign(disabled, {}, 0b111, seed)}) {
+      EXPECT_EQ(work.bid.gain[kDeep], 0);
+      EXPECT_TRUE(work.bid.study->outside_holdout());
     }
   }
   EXPECT_GT(held_out, 10);
@@ -72,13 +72,14 @@ int Deepened(const wire::State& state, float explore_share, float price) {
   for (const float share : {0.F, 0.F, explore_share}) guidance.add_explore(share);
   int deepened = 0;
   for (int turn = 0; turn < 4000; ++turn) {
-    wire::Work work;
-    work.mutable_gain()->Resize(3, 0);
+    frame::Work work;
+    work.bid.gain.resize(3, 0);
     experiments.Assign(guidance, 0b111, 1, work);
-    const bool bought = work.value() * work.gain(kDeep) > price * (costs[kDeep] - costs[kBaseline]).amount;
+    const bool bought =
+        work.bid.value * work.bid.gain[kDeep] > price * (costs[kDeep] - costs[kBaseline]).amount;
     deepened += bought ? 1 : 0;
-    v1::Answer answer;
-    answer.set_depth(bought ? "deep" : "200_none");
+    frame::Answer answer;
+    answer.depth = bought ? "deep" : "200_none";
     experiments.OnAnswer(work, answer);
   }
   return deepened;
@@ -112,11 +113,11 @@ TEST(Experiments, AJudgeTakesAtMostItsShareOfTheRequests) {
   experiments.Adopt(*snapshot, snapshot->pipelines().Named(""));
   wire::Guidance guidance;
   guidance.set_answer_share(1);
-  v1::Answer deepest;
-  deepest.set_depth("deep");
+  frame::Answer deepest;
+  deepest.depth = "deep";
   for (int turn = 0; turn < 10'000; ++turn) {
-    wire::Work work;
-    work.mutable_gain()->Resize(3, 0);
+    frame::Work work;
+    work.bid.gain.resize(3, 0);
     experiments.Assign(guidance, 0b111, 1, work);
     experiments.OnAnswer(work, deepest);
   }

@@ -1,4 +1,5 @@
 #include "gateway/one_gateway.h"
+#include "tariff/frame/layout.h"
 
 namespace tariff {
 namespace {
@@ -21,8 +22,8 @@ TEST_F(OneGateway, ACallThatWaitsThroughAChangeOfDepthsIsSentInTheNewLayout) {
   cell_serves_ = true;
   Wait(30ms);
   ASSERT_THAT(works_, SizeIs(1));
-  EXPECT_EQ(works_[0].layout(), snapshot_->pipelines().first().catalog().layout());
-  EXPECT_THAT(works_[0].gain(), ElementsAre(0, 0, 7));
+  EXPECT_EQ(works_[0].bid.layout, snapshot_->pipelines().first().catalog().layout());
+  EXPECT_THAT(works_[0].bid.gain, ElementsAre(0, 0, 7));
 }
 
 v1::RankRequest For(const std::string& product) {
@@ -41,17 +42,17 @@ TEST_F(OneGateway, AProductHasItsOwnDeadlineWeightModelAndShare) {
   Change(absl::StrCat(kTrial, kWide));
   for (const char* product : {"ads", "search", "", "default"}) Ask(Connect(), For(product));
   ASSERT_THAT(works_, SizeIs(4));
-  EXPECT_EQ(works_[0].layout(), snapshot_->pipelines().Named("ads")->id());
-  EXPECT_EQ(works_[0].value(), 5);
-  EXPECT_EQ(works_[0].tenant(), "product/ads");
-  EXPECT_LT(works_[0].time_left_us(), 60'000);
-  EXPECT_EQ(works_[0].request().time_left_us(), 60'000) << "which marks it as short";
-  EXPECT_THAT(works_[0].gain(), ElementsAre(0, 7));
-  EXPECT_THAT(works_[1].gain(), ElementsAre(0, 1)) << "without a model, the policy's";
-  EXPECT_EQ(works_[1].value(), 2);
-  EXPECT_GT(works_[1].time_left_us(), 150'000);
-  EXPECT_THAT(works_[2].gain(), ElementsAre(0, 7, 14));
-  EXPECT_EQ(works_[3].layout(), works_[2].layout());
+  EXPECT_EQ(works_[0].bid.layout, snapshot_->pipelines().Named("ads")->id());
+  EXPECT_EQ(works_[0].bid.value, 5);
+  EXPECT_EQ(works_[0].entry.tenant, "product/ads");
+  EXPECT_LT(works_[0].attempt.time_left.count(), 60'000);
+  EXPECT_EQ(works_[0].entry.short_timeout, 60ms) << "which marks it as short";
+  EXPECT_THAT(works_[0].bid.gain, ElementsAre(0, 7));
+  EXPECT_THAT(works_[1].bid.gain, ElementsAre(0, 1)) << "without a model, the policy's";
+  EXPECT_EQ(works_[1].bid.value, 2);
+  EXPECT_GT(works_[1].attempt.time_left.count(), 150'000);
+  EXPECT_THAT(works_[2].bid.gain, ElementsAre(0, 7, 14));
+  EXPECT_EQ(works_[3].bid.layout, works_[2].bid.layout);
 }
 
 TEST_F(OneGateway, AProductThatIsUnknownOrGoesWhileItsCallWaitsIsAnError) {
@@ -78,7 +79,7 @@ TEST_F(OneGateway, AModelWhoseMakingThrewIsMadeAtTheNextVersion) {
   for (const float gain : {1.F, 7.F}) {
     Change(kWide);
     Ask(Connect(), For("ads"));
-    EXPECT_THAT(works_.back().gain(), ElementsAre(0, gain));
+    EXPECT_THAT(works_.back().bid.gain, ElementsAre(0, gain));
     model_.on_make = [] {};
   }
 }
@@ -189,8 +190,8 @@ TEST_F(OneGateway, AFirstAnswerIsPassedOnWithinTheCallersGrace) {
   request.set_grace_us(30'000);
   const LinkId caller = Connect();
   Ask(caller, request);
-  EXPECT_LE(works_.at(0).time_left_us(), 100'000);
-  EXPECT_EQ(works_.at(0).grace_us(), 30'000);
+  EXPECT_LE(works_.at(0).attempt.time_left.count(), 100'000);
+  EXPECT_EQ(works_.at(0).attempt.grace.count(), 30'000);
   Wait(120ms);
   Answer();
   EXPECT_TRUE(responses_[caller].back().has_answer());
@@ -199,16 +200,16 @@ TEST_F(OneGateway, AFirstAnswerIsPassedOnWithinTheCallersGrace) {
 TEST_F(OneGateway, AModelThatThrowsLeavesRequestsMeanFigures) {
   model_.on_estimate = []() -> absl::Status { throw 7; };  // NOLINT(hicpp-exception-baseclass)
   Ask(Connect());
-  EXPECT_TRUE(works_.at(0).blind());
+  EXPECT_TRUE(works_.at(0).bid.blind);
   model_.on_estimate = absl::OkStatus;
   model_.on_adopt = [] { throw std::out_of_range("no such depth"); };
   Change(kTrial);
   Ask(Connect());
-  EXPECT_TRUE(works_.at(1).blind());
+  EXPECT_TRUE(works_.at(1).bid.blind);
   model_.on_adopt = [] {};
   Change(kWide);
   Ask(Connect());
-  EXPECT_FALSE(works_.at(2).blind());
+  EXPECT_FALSE(works_.at(2).bid.blind);
 }
 
 TEST_F(OneGateway, AModelsErrorIsAlwaysText) {
@@ -226,13 +227,12 @@ TEST_F(OneGateway, AModelsErrorIsAlwaysText) {
 TEST_F(OneGateway, ARequestThatHostsDiedHoldingIsSentOnWithItsCountAndThenNoMore) {
   const LinkId caller = Connect();
   Ask(caller);
-  wire::Reply reply;
-  reply.mutable_refusal()->set_reason(v1::Refusal::NO_TIME);
-  reply.set_casualties(2);
-  Reply(reply);
-  EXPECT_EQ(works_.at(1).casualties(), 2);
-  reply.set_casualties(1);
-  Reply(reply);
+  const auto refuse = [&](uint32_t casualties) {
+    Reply({.outcome = {.refusal = frame::Refusal{.reason = v1::Refusal::NO_TIME, .casualties = casualties}}});
+  };
+  refuse(2);
+  EXPECT_EQ(works_.at(1).attempt.casualties, 2);
+  refuse(1);
   Wait(100ms);
   EXPECT_THAT(works_, SizeIs(2));
   EXPECT_EQ(responses_[caller].at(0).refusal().reason(), v1::Refusal::RANKER_FAILED);
@@ -334,20 +334,19 @@ TEST_F(OneGateway, ALargeReportLeavesRoomForRequests) {
 
 TEST_F(OneGateway, ACostBeyondTheBoundsIsBroughtWithinThemAndCostsNoEstimateOrPin) {
   Ask(Connect());
-  wire::Work& work = works_.at(0);
-  work.set_item_cost_us(0, kMinItemCostUs / 10);
-  work.set_fixed_depth(1);
-  Conform(snapshot_->pipelines().first().catalog(), work);
-  EXPECT_THAT(work.item_cost_us(), ElementsAre(kMinItemCostUs));
-  EXPECT_THAT(work.gain(), ElementsAre(0, 7));
-  EXPECT_EQ(work.fixed_depth(), 1);
+  frame::Bid& bid = works_.at(0).bid;
+  bid.item_cost_us[0] = kMinItemCostUs / 10;
+  std::optional<uint32_t> fixed_depth = 1;
+  Conform(snapshot_->pipelines().first().catalog(), bid, fixed_depth);
+  EXPECT_THAT(bid.item_cost_us, ElementsAre(kMinItemCostUs));
+  EXPECT_THAT(bid.gain, ElementsAre(0, 7));
+  EXPECT_EQ(fixed_depth, 1);
 }
 
 TEST_F(OneGateway, AHeldBaselineIsChargedAndWithoutRoomItIsTheFinalAnswer) {
-  wire::Reply baseline;
-  baseline.set_provisional(true);
-  baseline.mutable_answer()->set_depth("base");
-  baseline.mutable_answer()->set_payload(std::string(100'000, 'x'));
+  const std::string payload(100'000, 'x');
+  const frame::Reply baseline{.provisional = true,
+                              .outcome = {.answer = frame::Answer{.depth = "base", .payload = payload}}};
   const LinkId caller = Connect();
   const std::weak_ptr<void> charge = memory_.value_or(nullptr);
   Ask(caller);
@@ -364,6 +363,46 @@ TEST_F(OneGateway, AHeldBaselineIsChargedAndWithoutRoomItIsTheFinalAnswer) {
   EXPECT_EQ(responses_[caller].back().answer().depth(), "base");
   EXPECT_FALSE(responses_[caller].back().provisional());
   EXPECT_EQ(cancels_, 1);
+}
+
+TEST_F(OneGateway, WhatNoLinkCouldCarryIsTheCallersError) {
+  const auto error = [&](frame::Request request) {
+    const LinkId caller = Connect();
+    frame::Call call{.request = std::move(request)};
+    gateway_->OnFrame(now_, caller, &call);
+    return responses_[caller].empty() ? "" : responses_[caller].back().error();
+  };
+  const std::string text(frame::kMaxBytes + 1, 'x');
+  const auto first = [&](size_t bytes) { return std::string_view(text).substr(0, bytes); };
+  const std::vector<double> features(kMaxFeatures + 1);
+  EXPECT_THAT(error({.product = text}), HasSubstr("has no product"));
+  EXPECT_THAT(error({.surface = first(kMaxSurfaceBytes + 1)}), HasSubstr("surface is longer"));
+  EXPECT_THAT(error({.surface = "\xff"}), HasSubstr("surface is not UTF-8"));
+  EXPECT_THAT(error({.traceparent = first(frame::kMaxNameBytes + 1)}), HasSubstr("traceparent is longer"));
+  EXPECT_THAT(error({.traceparent = "\xff"}), HasSubstr("traceparent is not UTF-8"));
+  EXPECT_THAT(error({.features = frame::Packed<double>::Of(features)}), HasSubstr("1025 features"));
+  EXPECT_THAT(error({.estimate = "\xff"}), HasSubstr("estimate cannot be parsed"));
+  EXPECT_THAT(error({.candidates = text}), HasSubstr("the candidates are"));
+  EXPECT_THAT(error({.payload = text}), HasSubstr("payload is"));
+  EXPECT_THAT(works_, IsEmpty());
+  EXPECT_EQ(error({.traceparent = first(frame::kMaxNameBytes), .candidates = first(frame::kMaxBytes)}), "");
+  EXPECT_THAT(works_, SizeIs(1));
+}
+
+TEST_F(OneGateway, AResentRequestAndAHeldBaselineOutlastTheBytesThatBroughtThem) {
+  const LinkId caller = Connect();
+  std::string bytes = "asked";
+  frame::Call call{.request = {.surface = bytes, .candidates = bytes, .payload = bytes}};
+  gateway_->OnFrame(now_, caller, &call);
+  bytes = "reply";
+  Reply({.outcome = {.refusal = frame::Refusal{.reason = v1::Refusal::NO_TIME}}});
+  ASSERT_THAT(works_, SizeIs(2));
+  EXPECT_EQ(works_[1].request, works_[0].request);
+  Reply({.provisional = true, .outcome = {.answer = frame::Answer{.depth = bytes, .payload = bytes}}});
+  bytes = "later";
+  Wait(200ms);
+  EXPECT_EQ(responses_[caller].at(0).answer().depth(), "reply");
+  EXPECT_EQ(responses_[caller].at(0).answer().payload(), "reply");
 }
 
 TEST_F(OneGateway, AStampDoesNotHideThatARequestExpiredInItsSocket) {
@@ -389,7 +428,7 @@ TEST_F(OneGateway, DelayTakesDepthByAProductsOwnDeadline) {
     if (works_.size() > before) Answer();
     Wait(5ms);
   }
-  EXPECT_TRUE(works_.at(works_.size() - 1).baseline_only());
+  EXPECT_TRUE(works_.at(works_.size() - 1).entry.baseline_only);
 }
 
 TEST_F(OneGateway, AGenerousTimeoutTakesNothingFromAShortDeadline) {
@@ -402,7 +441,7 @@ TEST_F(OneGateway, AGenerousTimeoutTakesNothingFromAShortDeadline) {
   request.set_time_left_us(1'000'000);
   Ask(caller, request);
   ASSERT_EQ(works_.size(), 2);
-  EXPECT_EQ(works_.at(1).time_left_us(), works_.at(0).time_left_us());
+  EXPECT_EQ(works_.at(1).attempt.time_left.count(), works_.at(0).attempt.time_left.count());
 }
 
 TEST_F(OneGateway, TellsEachStreamTheProductsDeadlinesOnceAndAfterEachChange) {

@@ -3,11 +3,14 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <map>
 #include <stdexcept>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/estimate.h"
+#include "tariff/frame/kept.h"
+#include "tariff/frame/public_api.h"
 #include "tariff/gateway/gateway.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/file/policy_file.h"
@@ -87,6 +90,13 @@ class OneGateway : public testing::Test, private Network {
     return link;
   }
   void Ask(LinkId caller, v1::RankRequest request = {}, Duration waited = {}, Duration unread = {}) {
+    if (!request.ping() && !request.has_report()) {
+      std::string scratch;
+      frame::Call call = frame::CallOf(request, scratch);
+      call.waited = waited;
+      call.unread = unread;
+      return gateway_->OnFrame(now_, caller, &call);
+    }
     wire::Message message;
     *message.mutable_call() = std::move(request);
     message.set_waited_us(waited.count());
@@ -100,18 +110,14 @@ class OneGateway : public testing::Test, private Network {
     Ask(caller, ping);
   }
   // To the latest work.
-  void Reply(wire::Reply reply) {
-    wire::Message message;
-    reply.set_id(works_.back().id());
-    reply.set_sent_us(Stamp(now_));
-    reply.set_received(received_[worker_]);
-    *message.mutable_reply() = std::move(reply);
-    gateway_->OnMessage(now_, worker_, std::move(message));
+  void Reply(frame::Reply reply) {
+    reply.id = works_.back().attempt.id;
+    reply.sent_at = now_;
+    reply.received = received_[worker_];
+    gateway_->OnFrame(now_, worker_, &reply);
   }
-  void Answer() {
-    wire::Reply reply;
-    reply.mutable_answer()->set_depth("wide");
-    Reply(reply);
+  void Answer(std::string_view depth = "wide") {
+    Reply({.outcome = {.answer = frame::Answer{.depth = depth}}});
   }
   // Whether a request that follows many that waited so is still offered depth.
   bool HasDepthAfter(Duration waited, Duration unread) {
@@ -127,7 +133,7 @@ class OneGateway : public testing::Test, private Network {
   bool HasDepth() {
     works_.clear();
     Ask(Connect());
-    return !works_.empty() && !works_.back().baseline_only();
+    return !works_.empty() && !works_.back().entry.baseline_only;
   }
 
   HookedModel model_;
@@ -138,7 +144,7 @@ class OneGateway : public testing::Test, private Network {
   // What the network gives for memory that is to be held.
   std::optional<Charge> memory_ = std::make_shared<int>();
   SnapshotPtr snapshot_;
-  std::vector<wire::Work> works_;
+  std::deque<frame::Kept<frame::Work>> works_;
   std::vector<wire::GatewayReport> reports_;
   int cancels_ = 0;
   std::map<LinkId, std::vector<v1::RankResponse>> responses_;
@@ -149,10 +155,16 @@ class OneGateway : public testing::Test, private Network {
   void Send(LinkId link, wire::Message&& message) override {
     if (message.has_response()) responses_[link].push_back(message.response());
     if (message.has_gateway_report()) reports_.push_back(message.gateway_report());
-    cancels_ += message.has_cancel() ? 1 : 0;
-    if (!message.has_work()) return;
-    works_.push_back(message.work());
-    ++received_[worker_ = link];
+  }
+  void SendFrame(LinkId link, frame::AnyConst sent) override {
+    if (const auto* response = std::get_if<const frame::Response*>(&sent))
+      frame::Fill(**response, responses_[link].emplace_back());
+    cancels_ += std::holds_alternative<const frame::Cancel*>(sent) ? 1 : 0;
+    if (const auto* work = std::get_if<const frame::Work*>(&sent)) {
+      EXPECT_EQ(frame::Measure(**work).status(), absl::OkStatus());
+      works_.emplace_back(**work);
+      ++received_[worker_ = link];
+    }
   }
   void SendState(LinkId /*link*/, const SnapshotPtr& /*snapshot*/) override {}
   std::optional<Charge> ChargeFor(LinkId /*link*/, size_t /*bytes*/) override { return memory_; }

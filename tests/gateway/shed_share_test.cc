@@ -38,11 +38,9 @@ class Shedding : public testing::Test, public Network {
     Judge(source.link, source.surface, /*refused=*/std::lerp(source.lowest, source.highest, rank) < 0.25);
   }
   void Judge(LinkId link, const std::string& surface, bool refused) {
-    wire::Message message;
-    message.mutable_call()->set_provisional(true);
-    message.mutable_call()->set_surface(surface);
-    streams_.OnRequest(now_, link, message);
-    streams_.OnJudged(now_, link, message.call(), {refused ? -1.F : 0.F, 50ms, /*rank=*/0.5});
+    const frame::Call call{.provisional = true, .request = {.surface = surface}};
+    streams_.OnRequest(now_, link, call);
+    streams_.OnJudged(now_, link, call.request, {refused ? -1.F : 0.F, 50ms, /*rank=*/0.5});
   }
   float Told(LinkId link, const std::string& surface = "") {
     for (const v1::ShedShares::Kind& kind : told_[link].shed_shares().kinds()) {
@@ -100,10 +98,9 @@ TEST_F(Shedding, ACallerWhoseSurfacesRankAsTheirValuesDoIsToldOneShare) {
 TEST(ShedShare, AFloodOfOneKindHasNoOtherKindKeptBack) {
   ShedShare share;
   Time now(100s);
-  v1::RankRequest request;
-  request.set_surface("feed");
+  frame::Request request{.surface = "feed"};
   share.Add(now, request, {0, 50ms}, true);
-  request.set_surface("bulk");
+  request.surface = "bulk";
   for (int flood = 0; flood < 500; ++flood) share.Add(now += 100us, request, {-1, 50ms}, true);
   const v1::ShedShares told = share.ByKind(now).value_or(v1::ShedShares());
   ASSERT_EQ(told.kinds_size(), 1);

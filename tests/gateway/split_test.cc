@@ -104,10 +104,8 @@ TEST_F(StagedGateway, GivesEachSideItsOwnNameWhicheverReleaseTheHostRuns) {
     v1::RankRequest request;
     request.set_user_id(user);
     Ask(caller_, request);
-    const bool staged = works_.back().study().candidate();
-    wire::Reply reply;
-    reply.mutable_answer()->set_depth(staged && user % 2 == 0 ? "renamed~new" : "wide");
-    Reply(reply);
+    const bool staged = works_.back().bid.study->candidate();
+    Answer(staged && user % 2 == 0 ? "renamed~new" : "wide");
     EXPECT_EQ(responses_[caller_].back().answer().depth(), staged ? "renamed" : "wide");
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cmath>
 #include <cstdlib>
 #include <deque>
@@ -102,15 +103,13 @@ class WideFleet final : private Network {
   }
 
   void Ask(const std::string& product, uint64_t user = 0, uint64_t affinity_key = 0) {
-    wire::Message message;
-    v1::RankRequest& request = *message.mutable_call();
-    request.set_product(product);
-    request.set_user_id(user);
-    request.set_affinity_key(affinity_key);
-    request.set_value(1);
-    for (const double feature : {random_.Uniform() * 255, random_.Uniform() * 255, 1.0})
-      request.add_features(std::floor(feature));
-    gateway_->OnMessage(now_, kCaller, std::move(message));
+    const std::array features{std::floor(random_.Uniform() * 255), std::floor(random_.Uniform() * 255), 1.0};
+    frame::Call call{.request = {.user_id = user,
+                                 .affinity_key = affinity_key,
+                                 .value = 1,
+                                 .product = product,
+                                 .features = frame::Packed<double>::Of(features)}};
+    gateway_->OnFrame(now_, kCaller, &call);
   }
   void Turn() {
     now_ += kTurn;
@@ -159,15 +158,21 @@ class WideFleet final : private Network {
   }
   void Send(LinkId link, wire::Message&& message) override { SendCopy(link, message); }
   void SendCopy(LinkId link, const wire::Message& message) override {
-    if (message.response().has_answer()) ++answers_;
-    if (message.response().has_refusal()) refusals_.push_back(message.response().refusal().reason());
     Matcher& to = matchers_[static_cast<uint64_t>(link) % kPeers];
     if (message.has_beat()) to.period = std::max(kBeatPeriod, FromMillis(message.beat().period_ms()));
     if (message.beat().urgent()) to.beat_at = now_;
-    if (!message.has_work()) return;
-    ++attempts_;
-    ++to.received;
-    works_.emplace_back(&to, message.work().id());
+  }
+  void SendFrame(LinkId link, frame::AnyConst sent) override {
+    if (const auto* response = std::get_if<const frame::Response*>(&sent)) {
+      const frame::Outcome& outcome = (*response)->outcome;
+      if (outcome.answer) ++answers_;
+      if (outcome.refusal) refusals_.push_back(outcome.refusal->reason);
+    } else if (const auto* work = std::get_if<const frame::Work*>(&sent)) {
+      Matcher& to = matchers_[static_cast<uint64_t>(link) % kPeers];
+      ++attempts_;
+      ++to.received;
+      works_.emplace_back(&to, (*work)->attempt.id);
+    }
   }
   void SendState(LinkId /*link*/, const SnapshotPtr& /*snapshot*/) override {}
   void Close(LinkId link) override { matchers_[static_cast<uint64_t>(link) % kPeers].beat_at = kNever; }
@@ -204,13 +209,11 @@ class WideFleet final : private Network {
   }
   void Answer(std::pair<Matcher*, uint64_t> work) {
     if (work.first->paused) return;
-    wire::Message message;
-    wire::Reply& reply = *message.mutable_reply();
-    reply.set_id(work.second);
-    reply.set_sent_us(Stamp(now_));
-    reply.set_received(work.first->received);
-    reply.mutable_answer()->set_depth("200_none");
-    gateway_->OnMessage(now_, work.first->link, std::move(message));
+    frame::Reply reply{.id = work.second,
+                       .sent_at = now_,
+                       .received = work.first->received,
+                       .outcome = {.answer = frame::Answer{.depth = "200_none"}}};
+    gateway_->OnFrame(now_, work.first->link, &reply);
   }
 
   int home_;

@@ -6,7 +6,6 @@
 #include "host/scheduler_rig.h"
 #include "tariff/cost/source_means.h"
 #include "tariff/economy/random.h"
-#include "tariff/frame/messages.h"
 
 namespace tariff {
 namespace {
@@ -68,7 +67,7 @@ class HostProbes : public SchedulerRig, public testing::WithParamInterface<Calls
   std::string ServeStated(float light, float heavy) {
     measured_.Clear();
     std::string outcome = Serve(Stated(light, heavy));
-    means_.OnAnswer(snapshot_->pipelines().first().catalog(), frame::ToMessage(&sent_).work(), measured_);
+    means_.OnAnswer(snapshot_->pipelines().first().catalog(), sent_.bid, measured_);
     return outcome;
   }
   // A request whose costs are the policy's, and are a caller's.

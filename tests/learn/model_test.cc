@@ -2,6 +2,7 @@
 
 #include "learn/paper_loop.h"
 #include "tariff/economy/arms.h"
+#include "tariff/frame/public_api.h"
 #include "tariff/learn/holdout.h"
 #include "tariff/learn/receipt_layout.h"
 
@@ -11,7 +12,8 @@ namespace {
 std::vector<float> GainsOf(const wire::Model& model, const Catalog& catalog, const v1::RankRequest& request) {
   std::vector<float> gains(catalog.depth_count());
   std::vector<float> costs(catalog.scorer_count(), 1);
-  LearnedModel(model, catalog).Apply(catalog, request, 1, false, gains, costs);
+  std::string scratch;
+  LearnedModel(model, catalog).Apply(catalog, frame::ViewOf(request, scratch), 1, false, gains, costs);
   return gains;
 }
 

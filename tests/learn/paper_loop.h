@@ -1,6 +1,7 @@
 #pragma once
 
 #include "learn/paper_market.h"
+#include "tariff/frame/public_api.h"
 #include "tariff/learn/learner.h"
 #include "tariff/learn/model.h"
 
@@ -62,8 +63,10 @@ class PaperLoop {
       std::ranges::transform(market_.catalog().depths(), gains.begin(), &Depth::blind_gain);
       if (supplied) gains = supplied(request);
       ByScorer costs{};
-      learned_.Apply(market_.catalog(), request.fields, static_cast<float>(request.fields.value()),
-                     supplied != nullptr, gains, {costs.data(), market_.catalog().scorers().size()});
+      std::string scratch;
+      learned_.Apply(market_.catalog(), frame::ViewOf(request.fields, scratch),
+                     static_cast<float>(request.fields.value()), supplied != nullptr, gains,
+                     {costs.data(), market_.catalog().scorers().size()});
       return gains;
     };
   }

@@ -14,13 +14,14 @@ using testing::ElementsAre;
 // The joint catalog has `base`, the stable `deep` and the candidate's, each the parent of the next.
 class Arms : public StagedPolicy {
  protected:
-  wire::Work Estimate(bool candidate, const v1::Estimate* estimate = nullptr) {
+  frame::Work Estimate(bool candidate, const v1::Estimate* estimate = nullptr) {
     estimator_.Adopt(snapshot_);
-    wire::Work work;
-    work.mutable_request()->set_value(1);
-    if (estimate != nullptr) *work.mutable_request()->mutable_estimate() = *estimate;
-    work.mutable_study()->set_candidate(candidate);
-    work.mutable_study()->set_step(1);
+    frame::Work work;
+    work.request.value = 1;
+    const std::string serialized = estimate != nullptr ? estimate->SerializeAsString() : "";
+    if (estimate != nullptr) work.request.estimate = serialized;
+    work.bid.study.Edit().set_candidate(candidate);
+    work.bid.study.Edit().set_step(1);
     EXPECT_TRUE(estimator_.Estimate(work).ok());
     return work;
   }
@@ -32,34 +33,34 @@ TEST_F(Arms, ADepthWithOtherStagesKeepsItsNameForCallers) {
   ASSERT_EQ(Make(Stage()), "");
   v1::Estimate estimate;
   estimate.mutable_quality()->insert({{"base", 1.F}, {"deep", 4.F}});
-  EXPECT_THAT(Estimate(false, &estimate).gain(), ElementsAre(0, 3, 3));
-  const wire::Work work = Estimate(true, &estimate);
-  EXPECT_THAT(work.gain(), ElementsAre(0, 0, 3));
-  v1::Answer answer;
-  answer.set_depth("deep");
+  EXPECT_THAT(Estimate(false, &estimate).bid.gain, ElementsAre(0, 3, 3));
+  const frame::Work work = Estimate(true, &estimate);
+  EXPECT_THAT(work.bid.gain, ElementsAre(0, 0, 3));
+  frame::Answer answer;
+  answer.depth = "deep";
   estimator_.OnAnswer(work, answer);
-  EXPECT_EQ(answer.depth(), "deep");
-  EXPECT_TRUE(answer.staged());
-  EXPECT_EQ(answer.warning(), "");
+  EXPECT_EQ(answer.depth, "deep");
+  EXPECT_TRUE(answer.tail->staged());
+  EXPECT_EQ(answer.tail->warning(), "");
 }
 
 TEST_F(Arms, AStatedQualityMovesTheBidAndNotTheYardstick) {
   const uint64_t layout = snapshot_->pipelines().Named("")->id();
   ASSERT_EQ(Make(Stage({{"quality = 5", "quality = 9"}})), "");
   EXPECT_EQ(snapshot_->pipelines().Named("")->id(), layout);
-  EXPECT_THAT(Estimate(false).gain(), ElementsAre(0, 1));
-  const wire::Work work = Estimate(true);
-  EXPECT_THAT(work.gain(), ElementsAre(0, 5));
-  EXPECT_THAT(work.study().common_gain(), ElementsAre(0, 1));
+  EXPECT_THAT(Estimate(false).bid.gain, ElementsAre(0, 1));
+  const frame::Work work = Estimate(true);
+  EXPECT_THAT(work.bid.gain, ElementsAre(0, 5));
+  EXPECT_THAT(work.bid.study->common_gain(), ElementsAre(0, 1));
 }
 
 TEST_F(Arms, WorkFromAGatewayThatLagsCannotBuyTheCandidatesModel) {
   ASSERT_EQ(Make(Apply({{"format = 1", "format = 1\ndisabled = ['large']"}})), "");
-  wire::Work work = Estimate(false);
-  ASSERT_THAT(work.gain(), ElementsAre(0, 1));
+  frame::Work work = Estimate(false);
+  ASSERT_THAT(work.bid.gain, ElementsAre(0, 1));
   ASSERT_EQ(Make(Stage({})), "");
   Layouts().PipelineFor(snapshot_->pipelines(), work);
-  EXPECT_THAT(work.gain(), ElementsAre(0, 0));
+  EXPECT_THAT(work.bid.gain, ElementsAre(0, 0));
 }
 
 TEST_F(Arms, AHoldoutsDepthIsForcedAndItsBidIsNotItsWorth) {
@@ -68,10 +69,10 @@ TEST_F(Arms, AHoldoutsDepthIsForcedAndItsBidIsNotItsWorth) {
             "");
   int held_out = 0;
   for (int request = 0; request < 40; ++request) {
-    const wire::Work work = Estimate(false);
-    held_out += work.study().holdout() ? 1 : 0;
-    EXPECT_EQ(TrueWorth(work, 1), 1);
-    EXPECT_EQ(AssignedDepth(*snapshot_->pipelines().Named(""), work) == 1, work.study().holdout());
+    const frame::Work work = Estimate(false);
+    held_out += work.bid.study->holdout() ? 1 : 0;
+    EXPECT_EQ(TrueWorth(work.bid, 1), 1);
+    EXPECT_EQ(AssignedDepth(*snapshot_->pipelines().Named(""), work.bid) == 1, work.bid.study->holdout());
   }
   EXPECT_GT(held_out, 10);
 }
@@ -86,7 +87,7 @@ TEST_F(KnownBugOfHoldouts, StagedUsersLeaveOneWhoseDepthIsRedefined) {
   ASSERT_EQ(Make(Stage(edits)), "");
   const auto held_out = [&](bool candidate) {
     int count = 0;
-    for (int request = 0; request < 40; ++request) count += Estimate(candidate).study().holdout() ? 1 : 0;
+    for (int request = 0; request < 40; ++request) count += Estimate(candidate).bid.study->holdout() ? 1 : 0;
     return count;
   };
   EXPECT_GT(held_out(false), 10);

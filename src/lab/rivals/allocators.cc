@@ -26,7 +26,7 @@ class NearestRouter final : public RegionRouter {
   void Adopt(Time /*now*/, const SnapshotPtr& snapshot, int home) override {
     order_ = rivals::ByDistance(*snapshot, home);
   }
-  int Route(Time /*now*/, wire::Work& /*work*/, RegionSet usable, RegionSet /*lost*/) override {
+  int Route(Time /*now*/, frame::Work& /*work*/, RegionSet usable, RegionSet /*lost*/) override {
     return *std::ranges::find_if(order_, [usable](int region) { return ((usable >> region) & 1) != 0; });
   }
 

@@ -2,6 +2,7 @@
 
 #include "lab/rivals/naive.h"
 #include "tariff/economy/estimate.h"
+#include "tariff/frame/public_api.h"
 
 namespace tariff::lab::rivals {
 namespace {
@@ -48,37 +49,37 @@ class Gateway final : public NaiveRole {
 
   void OnCallerGone(Time /*now*/, LinkId link) override { callers_.erase(link); }
 
-  void OnCallerMessage(Time now, LinkId link, const Credential& /*caller*/,
+  void OnCallerMessage(Time /*now*/, LinkId link, const Credential& /*caller*/,
                        wire::Message&& message) override {
-    v1::RankRequest& request = *message.mutable_call();
+    if (message.call().ping()) Pulse(link, message.call().tag());
+  }
+
+  void OnCallerCall(Time now, LinkId link, const Credential& /*caller*/, frame::Call& call) override {
     Caller& caller = callers_[link];
-    if (request.ping()) return Pulse(link, request.tag());
     ++caller.received;
     const std::optional<std::pair<int, const Peer*>> route = snapshot() ? Route() : std::nullopt;
     if (!route) return;
     ++caller.open;
-    calls_[++sent_] = {link, request.tag(), request.request_id(), now};
+    calls_[++sent_] = {link, call.attempt.id, call.request.request_id, now};
     pulse_at_ = std::min(pulse_at_, now + kPulse);
 
-    wire::Message out;
-    wire::Work& work = *out.mutable_work();
-    work.set_id(sent_);
-    const Duration time_left =
-        request.has_time_left_us() ? Duration(request.time_left_us()) : snapshot()->deadline();
-    work.set_time_left_us((time_left - snapshot()->RoundTrip(regions_.front(), route->first)).count());
-    work.set_value(static_cast<float>(request.value()));
-    Estimate(request, work);
-    *work.mutable_request() = std::move(request);
-    Send(*route->second, std::move(out));
+    frame::Work work{.attempt = {.id = sent_}, .request = call.request};
+    const Duration time_left = call.timed ? call.attempt.time_left : snapshot()->deadline();
+    work.attempt.time_left = time_left - snapshot()->RoundTrip(regions_.front(), route->first);
+    work.bid.value = static_cast<float>(call.request.value);
+    Estimate(call.request, work.bid);
+    network().SendFrame(route->second->link, &work);
   }
 
-  void Estimate(const v1::RankRequest& request, wire::Work& work) {
-    MakeBlind(snapshot()->pipelines().first().catalog(), work);
-    std::vector<float> quality(work.gain_size());
-    const std::span costs(work.mutable_item_cost_us()->mutable_data(), work.item_cost_us_size());
-    if (model_ == nullptr || !model_->Estimate(request, quality, costs).ok()) return;
-    for (int depth = 0; depth < work.gain_size(); ++depth)
-      work.set_gain(depth, quality[depth] - quality[kBaseline]);
+  void Estimate(const frame::Request& view, frame::Bid& bid) {
+    MakeBlind(snapshot()->pipelines().first().catalog(), bid);
+    std::vector<float> quality(bid.gain.size());
+    v1::RankRequest request;
+    if (model_ == nullptr || !frame::Fill(view, request).ok() ||
+        !model_->Estimate(request, quality, bid.item_cost_us).ok())
+      return;
+    for (size_t depth = 0; depth < quality.size(); ++depth)
+      bid.gain[depth] = quality[depth] - quality[kBaseline];
   }
 
   std::optional<std::pair<int, const Peer*>> Route() {
@@ -99,18 +100,19 @@ class Gateway final : public NaiveRole {
     return best;
   }
 
-  void OnPeerMessage(Time /*now*/, Peer& /*peer*/, wire::Message&& message) override {
-    const auto call = calls_.extract(message.reply().id());
+  void OnPeerMessage(Time /*now*/, Peer& /*peer*/, wire::Message&& /*message*/) override {}
+
+  void OnPeerReply(Time /*now*/, Peer& /*peer*/, frame::Reply& reply) override {
+    const auto call = calls_.extract(reply.id);
     if (!call || !callers_.contains(call.mapped().caller)) return;
-    --callers_[call.mapped().caller].open;
-    v1::RankResponse response;
-    response.set_request_id(call.mapped().request_id);
-    if (message.reply().has_answer()) {
-      *response.mutable_answer() = message.reply().answer();
-    } else {
-      *response.mutable_refusal() = message.reply().refusal();
-    }
-    Respond(call.mapped().caller, call.mapped().tag, std::move(response));
+    Caller& caller = callers_[call.mapped().caller];
+    --caller.open;
+    frame::Response response{
+        .tag = call.mapped().tag, .request_id = call.mapped().request_id, .received = caller.received};
+    response.outcome.answer = std::move(reply.outcome.answer);
+    if (!response.outcome.answer)
+      response.outcome.refusal = {.reason = reply.outcome.refusal.value_or(frame::Refusal{}).reason};
+    network().SendFrame(call.mapped().caller, &response);
   }
 
   Time NextTick() const override { return pulse_at_; }
@@ -128,17 +130,12 @@ class Gateway final : public NaiveRole {
   }
 
   void Pulse(LinkId link, uint64_t tag) {
-    v1::RankResponse response;
+    wire::Message message;
+    v1::RankResponse& response = *message.mutable_response();
     response.mutable_pulse()->set_serving(Serving());
     if (snapshot()) response.mutable_pulse()->set_deadline_us(snapshot()->deadline().count());
-    Respond(link, tag, std::move(response));
-  }
-
-  void Respond(LinkId link, uint64_t tag, v1::RankResponse&& response) {
     response.set_tag(tag);
     response.set_received(callers_[link].received);
-    wire::Message message;
-    *message.mutable_response() = std::move(response);
     network().Send(link, std::move(message));
   }
 

@@ -40,7 +40,7 @@ class StaleRouter final : public RegionRouter {
     if (plans_.Advance(now)) router_->Adopt(now, plans_.get().first, plans_.get().second);
     router_->Observe(now, turnouts);
   }
-  int Route(Time now, wire::Work& work, RegionSet usable, RegionSet lost) override {
+  int Route(Time now, frame::Work& work, RegionSet usable, RegionSet lost) override {
     return router_->Route(now, work, usable, lost);
   }
 
@@ -59,7 +59,7 @@ class WhollyStaleRouter final : public RegionRouter {
     turnouts_.Advance(now);
     router_.Observe(now, turnouts_.get());
   }
-  int Route(Time now, wire::Work& work, RegionSet usable, RegionSet lost) override {
+  int Route(Time now, frame::Work& work, RegionSet usable, RegionSet lost) override {
     return router_.Route(now, work, usable, lost);
   }
 

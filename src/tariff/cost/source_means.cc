@@ -157,9 +157,9 @@ void SourceMeans::Forecast(const Catalog& catalog, const Source& source, Scorers
   }
 }
 
-void SourceMeans::OnAnswer(const Catalog& catalog, const wire::Work& work, const v1::Measured& measured) {
-  const wire::Study& study = work.study();
-  if (work.layout() != catalog.layout() || study.stated_cost_size() != catalog.scorer_count() ||
+void SourceMeans::OnAnswer(const Catalog& catalog, const frame::Bid& bid, const v1::Measured& measured) {
+  const wire::Study& study = *bid.study;
+  if (bid.layout != catalog.layout() || study.stated_cost_size() != catalog.scorer_count() ||
       measured.item_cost_us_size() != catalog.scorer_count()) {
     return;
   }

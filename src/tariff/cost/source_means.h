@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "absl/container/flat_hash_map.h"
+#include "tariff/economy/bid.h"
 #include "tariff/economy/catalog.h"
 #include "tariff/wire/link.pb.h"
 
@@ -32,7 +33,7 @@ class SourceMeans {
   // Replaces a request's statements, by scorer, with forecasts. Those not `stated` are ignored.
   void Forecast(const Catalog& catalog, const Source& source, Scorers stated, std::span<float> item_cost_us,
                 wire::Study& study);
-  void OnAnswer(const Catalog& catalog, const wire::Work& work, const v1::Measured& measured);
+  void OnAnswer(const Catalog& catalog, const frame::Bid& bid, const v1::Measured& measured);
 
  private:
   struct Plan {

@@ -34,12 +34,12 @@ Inquiry& Calls::Open(Time now, Time due, const Addressee& caller) {
 }
 
 bool Calls::Sheds(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller,
-                  const v1::RankRequest& request) {
+                  const frame::Request& request) {
   admission_.OnArrival(now, call.claim);
-  if (!admission_.Binds(now) || !(request.value() >= 0 && request.value() <= kMaxValue)) return false;
+  if (!admission_.Binds(now) || !(request.value >= 0 && request.value <= kMaxValue)) return false;
   const RegionSet regions = InReach(now, call, cells(now).HoldersOf(call.product));
   if (regions == 0) return false;
-  const std::string tenant = standings_.TenantOf(caller, pipeline.name(), request.surface());
+  const std::string_view tenant = standings_.TenantOf(caller, pipeline.name(), request.surface);
   const float value = WeightedValue(pipeline, OwnValue(*snapshot_, request));
   const bool kept_back = !call.caller.provisional && admission_.Sheds(now) &&
                          plain_standings_.Add(tenant, value, true) < plain_share_.Of(now);
@@ -55,7 +55,7 @@ bool Calls::Sheds(Time now, Inquiry& call, const Pipeline& pipeline, const std::
   return room < enough;
 }
 
-void Calls::SteerCaller(Time now, const Inquiry& call, const v1::RankRequest& request, float room) {
+void Calls::SteerCaller(Time now, const Inquiry& call, const frame::Request& request, float room) {
   const ShedShare::Verdict verdict{room, admission_.deadline(), call.claim.rank};
   const bool admitted = room >= 0;
   float sent = 1;
@@ -67,15 +67,15 @@ void Calls::SteerCaller(Time now, const Inquiry& call, const v1::RankRequest& re
 }
 
 void Calls::Start(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller) {
-  wire::Work& work = *call.message.mutable_work();
-  std::string tenant = standings_.TenantOf(caller, pipeline.name(), work.request().surface());
+  frame::Work& work = call.work;
+  work.entry.tenant = standings_.TenantOf(caller, pipeline.name(), work.request.surface);
   if (!call.ranked)
-    call.claim.rank =
-        standings_.Add(tenant, work.value(), admission_.Pressed(now) || cells(now).AnyUnsteady());
-  if (!tenant.empty()) work.set_tenant(std::move(tenant));
+    call.claim.rank = standings_.Add(work.entry.tenant, work.bid.value,
+                                     admission_.Pressed(now) || cells(now).AnyUnsteady());
   call.usage = &usage_.Of(pipeline, caller);
   // A matcher cannot tell a short request from one that a long way has left as little time.
-  if (dispatcher_.IsShort(call)) work.mutable_request()->set_time_left_us(call.timeout.count());
+  if (dispatcher_.IsShort(call)) work.entry.short_timeout = call.timeout;
+  call.work.Own();
   call.waits = call.waits && !cells(now).LongEmpty(now, cells(now).HoldersOf(call.product));
   dispatcher_.Start(now, call);
 }
@@ -92,16 +92,16 @@ Peer* Calls::ByPlan(Time now, Inquiry& call, const CellMap::Timing& time) {
   const RegionSet usable = InReach(now, call, time.product);
   if (usable == 0 || map.Nearest(time.product) >= time.left) return nullptr;
   parts_.router.Observe(now, map.turnouts());
-  wire::Work& work = *call.message.mutable_work();
+  frame::Work& work = call.work;
   const WarmProducts::Key key =
-      parts_.warm.any() ? parts_.warm.KeyOf(work.request(), call.product) : WarmProducts::Key{};
-  work.set_affinity(key.share < kBusyKey ? key.hash : 0);
+      parts_.warm.any() ? parts_.warm.KeyOf(work.request, call.product) : WarmProducts::Key{};
+  work.entry.affinity = key.share < kBusyKey ? key.hash : 0;
   return map.Pick(parts_.router.Route(now, work, usable, map.lost()), time, call.claim.rank, key);
 }
 
 Peer* Calls::ForTrial(Time now, Inquiry& call, const Pipeline& pipeline) {
-  const wire::Work& work = call.message.work();
-  if (!pipeline.arm(work.study().candidate()).on_trial || !call.attempts.empty() || work.retry())
+  const frame::Work& work = call.work;
+  if (!pipeline.arm(work.bid.study->candidate()).on_trial || !call.attempts.empty() || work.attempt.retry)
     return nullptr;
   CellMap& map = cells(now);
   const CellMap::Timing time{call.due - now, dispatcher_.RhythmOf(call),
@@ -119,9 +119,9 @@ Peer* Calls::ForTrial(Time now, Inquiry& call, const Pipeline& pipeline) {
 Upstream* Calls::Choose(Time now, OpenRequest& request) {
   auto& call = static_cast<Inquiry&>(request);
   if (!home_ || call.reason == v1::Refusal::OVER_SHARE || DeniesCopy(now, call)) return nullptr;
-  const PipelinePtr& pipeline = parts_.mesh.PipelineFor(*call.message.mutable_work());
+  const PipelinePtr& pipeline = parts_.mesh.PipelineFor(call.work);
   if (!pipeline) return nullptr;
-  call.message.mutable_work()->set_entry_region(*home_);
+  call.work.entry.region = *home_;
   if (Peer* holder = pipeline->staged() ? ForTrial(now, call, *pipeline) : nullptr) return holder;
   const Duration time_left = call.due - now;
   const Duration deadline = dispatcher_.DeadlineOf(call);
@@ -134,7 +134,7 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
   const bool stays_near =
       parts_.streams.news().opening
           ? map.HomeReturns()
-          : call.message.work().retry() && map.Nearest(time.product) > PlannedReach(deadline, time_left);
+          : call.work.attempt.retry && map.Nearest(time.product) > PlannedReach(deadline, time_left);
   if (planned != nullptr && !stays_near && map.Roomy(*planned, time)) return planned;
 
   bool shed = false;
@@ -199,16 +199,17 @@ bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
   admission_.OnSend(now, call.region);
   used_until_.at(matcher.region) = now + kInUseFor;
   if (call.attempts.empty()) parts_.tally.OnRouted(matcher.region);
-  wire::Work& work = *call.message.mutable_work();
-  work.set_retry(work.retry() || !call.attempts.empty());
-  work.set_baseline_only(call.claim.rank < admission_.Level(now, matcher.region));
-  work.set_time_left_us((time_left - HopMargin(time_left)).count());
-  work.set_sent_us(Stamp(now));
-  work.set_margin_us((call.margin + matcher.lateness.get()).count());
-  work.set_grace_us(call.grace.count());
-  work.set_may_bounce(may_bounce);
-  work.set_casualties(call.casualties());
-  parts_.mesh.SendWork(matcher, call.message);
+  frame::Work& work = call.work;
+  frame::Attempt& attempt = work.attempt;
+  attempt.retry = attempt.retry || !call.attempts.empty();
+  attempt.time_left = time_left - HopMargin(time_left);
+  attempt.sent_at = now;
+  attempt.margin = call.margin + matcher.lateness.get();
+  attempt.grace = call.grace;
+  attempt.may_bounce = may_bounce;
+  attempt.casualties = call.casualties();
+  work.entry.baseline_only = call.claim.rank < admission_.Level(now, matcher.region);
+  parts_.mesh.SendWork(matcher, work);
   return may_bounce;
 }
 
@@ -251,77 +252,80 @@ void Calls::Expect(std::span<const uint64_t> ids) const {
   parts_.streams.Prepare(unary);
 }
 
-void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
-  dispatcher_.OnHeard(now, matcher, reply.received(), Duration(reply.transit_us()));
-  auto* call = static_cast<Inquiry*>(dispatcher_.requests().Find(reply.id()));
-  const Duration waits = Duration(reply.transit_us()) + matcher.clock.waited() - matcher.clock.detour();
+void Calls::OnReply(Time now, Peer& matcher, frame::Reply& reply) {
+  dispatcher_.OnHeard(now, matcher, reply.received, reply.queueing_delay);
+  auto* call = static_cast<Inquiry*>(dispatcher_.requests().Find(reply.id));
+  const Duration waits = reply.queueing_delay + matcher.clock.waited() - matcher.clock.detour();
   const Duration below = std::max(matcher.queueing.Of(now, waits, matcher.loss), Duration::zero());
   if (call == nullptr || !call->answered()) {
-    const Duration core_wait =
-        Duration(reply.core_wait_us()) + parts_.mesh.network().CoreWait(now, matcher.clock.waited());
+    const Duration core_wait = reply.core_wait + parts_.mesh.network().CoreWait(now, matcher.clock.waited());
     admission_.OnReply(now, matcher.region, call != nullptr ? &call->claim : nullptr,
                        {below, std::min(core_wait, below)});
   }
   if (call == nullptr) return;
-  if (reply.has_error()) return Reject(now, *call, reply.error());
-  if (!reply.has_answer()) {
-    using enum Dispatcher::Refused;
-    const v1::Refusal::Reason stated = reply.refusal().reason();
-    const bool full = stated == v1::Refusal::OVER_HARD_LIMIT;
-    // Queues that a lack of processor time has built are no fault of the hosts' budget.
-    if (reply.short_of_cores()) starved_cells_.Note(now, matcher);
-    const bool starved =
-        reply.short_of_cores() || (full && starved_cells_.Burden(now, matcher, parts_.mesh.peers())) ||
-        call->claim.waited.whole + below > call->deadline / 3 || admission_.Level(now, matcher.region) >= 1;
-    // Full hosts refuse at once. A request that has lost most of its time first has met a stall, and so
-    // has one whose cell has only just said that it stalls, since that comes and goes from reply to reply.
-    if (full &&
-        (reply.under_limit() || starved_cells_.Has(now, matcher) || call->due - now < call->timeout / 3))
-      call->stalled = true;
-    const auto reason =
-        starved && (full || stated == v1::Refusal::NO_TIME) ? v1::Refusal::OVERLOADED : stated;
-    return dispatcher_.OnRefusal(now, matcher, reply.id(), reason,
-                                 reply.provisional() ? kStillTrying : (full ? kBounced : kFinally),
-                                 reply.casualties());
+  if (reply.outcome.error) return Reject(now, *call, *reply.outcome.error);
+  if (!reply.outcome.answer) return OnRefusal(now, matcher, *call, reply, below);
+  if (dispatcher_.OnAnswer(now, matcher, reply.id, reply.provisional) != nullptr) OnAnswer(now, *call, reply);
+}
+
+void Calls::OnRefusal(Time now, Peer& matcher, Inquiry& call, const frame::Reply& reply, Duration below) {
+  using enum Dispatcher::Refused;
+  const frame::Refusal refusal = reply.outcome.refusal.value_or(frame::Refusal{});
+  const bool full = refusal.reason == v1::Refusal::OVER_HARD_LIMIT;
+  // Queues that a lack of processor time has built are no fault of the hosts' budget.
+  if (refusal.short_of_cores) starved_cells_.Note(now, matcher);
+  const bool starved =
+      refusal.short_of_cores || (full && starved_cells_.Burden(now, matcher, parts_.mesh.peers())) ||
+      call.claim.waited.whole + below > call.deadline / 3 || admission_.Level(now, matcher.region) >= 1;
+  // Full hosts refuse at once. A request that has lost most of its time first has met a stall, and so
+  // has one whose cell has only just said that it stalls, since that comes and goes from reply to reply.
+  if (full && (refusal.under_limit || starved_cells_.Has(now, matcher) || call.due - now < call.timeout / 3))
+    call.stalled = true;
+  const auto reason =
+      starved && (full || refusal.reason == v1::Refusal::NO_TIME) ? v1::Refusal::OVERLOADED : refusal.reason;
+  dispatcher_.OnRefusal(now, matcher, reply.id, reason,
+                        reply.provisional ? kStillTrying : (full ? kBounced : kFinally), refusal.casualties);
+}
+
+void Calls::OnAnswer(Time now, Inquiry& call, frame::Reply& reply) {
+  LeaveWindow(now, call);
+  frame::Response response{.outcome = {.answer = std::move(reply.outcome.answer)}};
+  frame::Answer& answer = *response.outcome.answer;
+  if (reply.provisional) {
+    if (std::optional<Charge> memory = parts_.streams.ChargeFor(call.caller.stream, answer)) {
+      auto held = std::make_unique_for_overwrite<HeldBaseline>();
+      held->answer.Keep(answer);
+      held->memory = *std::move(memory);
+      response.provisional = true;
+      if (call.caller.provisional) Respond(now, call, response);
+      call.baseline = std::move(held);
+      return;
+    }
+    // With no memory to hold a baseline in, it is the final answer.
+    if (answer.tail->has_explanation())
+      answer.tail.Edit().mutable_explanation()->set_stop(v1::Explanation::PRESSURE);
   }
-  if (dispatcher_.OnAnswer(now, matcher, reply.id(), reply.provisional()) == nullptr) return;
-  LeaveWindow(now, *call);
-  wire::Message message;
-  // With no memory to hold a baseline in, it is the final answer.
-  std::optional<Charge> memory =
-      reply.provisional() ? parts_.streams.ChargeFor(call->caller.stream, reply.answer()) : std::nullopt;
-  if (!memory) {
-    if (reply.provisional() && reply.answer().has_explanation())
-      reply.mutable_answer()->mutable_explanation()->set_stop(v1::Explanation::PRESSURE);
-    call->lane_time = Duration(reply.lane_us());
-    const wire::Work& work = call->message.work();
-    call->usage->answers += 1;
-    call->usage->lane_seconds += Seconds(call->lane_time);
-    if (std::cmp_less(reply.depth(), work.gain_size()))
-      call->usage->worth += std::max(TrueWorth(work, static_cast<int>(reply.depth())), 0.F);
-    message.mutable_response()->set_allocated_answer(reply.release_answer());
-    return Respond(now, static_cast<Inquiry&>(*dispatcher_.Close(*call)), std::move(message));
-  }
-  if (call->caller.provisional) {
-    *message.mutable_response()->mutable_answer() = reply.answer();
-    message.mutable_response()->set_provisional(true);
-    Respond(now, *call, std::move(message));
-  }
-  call->baseline.reset(reply.release_answer());
-  call->baseline_memory = *std::move(memory);
+  call.lane_time = reply.lane_time.value_or(Duration{});
+  call.usage->answers += 1;
+  call.usage->lane_seconds += Seconds(call.lane_time);
+  if (reply.depth < call.work.bid.gain.size())
+    call.usage->worth += std::max(TrueWorth(call.work.bid, static_cast<int>(reply.depth)), 0.F);
+  Respond(now, static_cast<Inquiry&>(*dispatcher_.Close(call)), response);
 }
 
 void Calls::Finish(Time now, OpenRequest& request) {
   auto& call = static_cast<Inquiry&>(request);
-  wire::Message message;
+  frame::Response response;
   if (call.baseline) {
-    v1::Answer& answer = *message.mutable_response()->mutable_answer() = *call.baseline;
-    if (answer.has_explanation()) answer.mutable_explanation()->set_stop(v1::Explanation::FAILURE);
-    return Respond(now, call, std::move(message));
+    frame::Answer& answer = response.outcome.answer.emplace(call.baseline->answer);
+    if (answer.tail->has_explanation())
+      answer.tail.Edit().mutable_explanation()->set_stop(v1::Explanation::FAILURE);
+    return Respond(now, call, response);
   }
-  if (call.message.has_work() && !snapshot_->pipelines().WithId(call.product)) {
-    message.mutable_response()->set_error(UnknownProduct(call.message.work().request().product()));
-    return Respond(now, call, std::move(message));
+  if (call.usage != nullptr && !snapshot_->pipelines().WithId(call.product)) {
+    const std::string error = UnknownProduct(call.work.request.product);
+    response.outcome.error = error;
+    return Respond(now, call, response);
   }
   CellMap& map = cells(now);
   if (call.reason == v1::Refusal::NO_TIME && map.serving(map.HoldersOf(call.product)) == 0)
@@ -329,19 +333,18 @@ void Calls::Finish(Time now, OpenRequest& request) {
   const bool starved = call.claim.waited.whole > call.deadline / 3 || admission_.Level(now, map.home()) >= 1;
   if (call.reason == v1::Refusal::NO_TIME && starved) call.reason = v1::Refusal::OVERLOADED;
   LeaveWindow(now, call, /*missed=*/call.reason == v1::Refusal::OVERLOADED);
-  v1::Refusal& refusal = *message.mutable_response()->mutable_refusal();
-  refusal.set_queues_full(call.reason == v1::Refusal::OVER_HARD_LIMIT && call.stalled);
-  refusal.set_reason(refusal.queues_full() ? v1::Refusal::NO_TIME : call.reason);
-  refusal.set_region(call.region >= 0 ? snapshot_->policy().regions(call.region).name() : region_);
-  refusal.set_gateway_cut_off(map.CutOff());
-  if (call.caller.provisional) message.mutable_response()->set_casualties(call.own_casualties);
-  Respond(now, call, std::move(message));
+  frame::Refusal& refusal = response.outcome.refusal.emplace();
+  refusal.queues_full = call.reason == v1::Refusal::OVER_HARD_LIMIT && call.stalled;
+  refusal.reason = refusal.queues_full ? v1::Refusal::NO_TIME : call.reason;
+  refusal.region = call.region >= 0 ? snapshot_->policy().regions(call.region).name() : region_;
+  refusal.gateway_cut_off = map.CutOff();
+  if (call.caller.provisional) refusal.casualties = call.own_casualties;
+  Respond(now, call, response);
 }
 
-void Calls::Reject(Time now, Inquiry& call, std::string error) {
-  wire::Message message;
-  message.mutable_response()->set_error(std::move(error));
-  Respond(now, static_cast<Inquiry&>(*dispatcher_.Close(call)), std::move(message));
+void Calls::Reject(Time now, Inquiry& call, std::string_view error) {
+  frame::Response response{.outcome = {.error = error}};
+  Respond(now, static_cast<Inquiry&>(*dispatcher_.Close(call)), response);
 }
 
 void Calls::Cancel(Time now, uint64_t id) {
@@ -350,26 +353,25 @@ void Calls::Cancel(Time now, uint64_t id) {
   const std::unique_ptr<OpenRequest> closed = dispatcher_.Close(*request);
   auto& call = static_cast<Inquiry&>(*closed);
   LeaveWindow(now, call);
-  wire::Message message;
-  message.mutable_response()->set_error("cancelled");
-  parts_.streams.Respond(now, call.caller, !call.baseline, std::move(message));
+  frame::Response response{.outcome = {.error = "cancelled"}};
+  parts_.streams.Respond(now, call.caller, !call.baseline, response);
 }
 
-void Calls::Respond(Time now, Inquiry& call, wire::Message&& message) {
+void Calls::Respond(Time now, Inquiry& call, frame::Response& response) {
   LeaveWindow(now, call);
-  v1::RankResponse& response = *message.mutable_response();
-  if (response.has_answer())
-    parts_.estimators.OnAnswer(call.product, call.message.work(), *response.mutable_answer(),
-                               response.provisional());
-  if (!response.provisional() && (!response.has_refusal() || !call.refused_before))
-    parts_.tally.OnResponse(call.product, response, now - call.arrived, dispatcher_.deadline());
-  if (response.answer().has_explanation())
-    response.mutable_answer()->mutable_explanation()->set_gateway_ms(Millis(now - call.arrived));
-  if (call.ticket.step != 0 && !response.provisional())
-    parts_.estimators.OnCounted(call.product, call.ticket, call.message.work(), response,
-                                {now - call.arrived, call.lane_time});
-  response.set_product_deadline_us(call.told_deadline.count());
-  parts_.streams.Respond(now, call.caller, !call.baseline, std::move(message));
+  frame::Outcome& outcome = response.outcome;
+  const Duration took = now - call.arrived;
+  if (std::optional<frame::Answer>& answer = outcome.answer) {
+    parts_.estimators.OnAnswer(call.product, call.work, *answer, response.provisional);
+    if (answer->tail->has_explanation())
+      answer->tail.Edit().mutable_explanation()->set_gateway_ms(Millis(took));
+  }
+  if (!response.provisional && (!outcome.refusal || !call.refused_before))
+    parts_.tally.OnResponse(call.product, outcome, took, dispatcher_.deadline());
+  if (call.ticket.step != 0 && !response.provisional)
+    parts_.estimators.OnCounted(call.product, call.ticket, call.work, outcome, {took, call.lane_time});
+  response.product_deadline = call.told_deadline;
+  parts_.streams.Respond(now, call.caller, !call.baseline, response);
 }
 
 }  // namespace tariff

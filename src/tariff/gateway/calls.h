@@ -3,7 +3,9 @@
 #include <array>
 #include <memory>
 #include <string>
+#include <string_view>
 
+#include "tariff/frame/kept.h"
 #include "tariff/gateway/admission.h"
 #include "tariff/gateway/cell_map.h"
 #include "tariff/gateway/estimators.h"
@@ -15,6 +17,12 @@
 #include "tariff/mesh/dispatcher.h"
 
 namespace tariff {
+
+// What to say if nothing better comes in time.
+struct HeldBaseline : Pooled {
+  frame::Kept<frame::Answer, 768> answer;
+  Charge memory;
+};
 
 struct Inquiry : OpenRequest {
   Time arrived;
@@ -43,9 +51,9 @@ struct Inquiry : OpenRequest {
   Duration lane_time{};
   // Set once it has started.
   Usage::Sums* usage = nullptr;
-  // What to say if nothing better comes in time.
-  std::unique_ptr<v1::Answer> baseline;
-  Charge baseline_memory;
+  std::unique_ptr<HeldBaseline> baseline;
+  // Ready to send again, once it has started.
+  frame::Kept<frame::Work, 96> work;
 };
 
 // A gateway's requests in flight. It picks each one's region and cell, and gives it exactly one final
@@ -81,14 +89,14 @@ class Calls final : private Dispatcher::Hop {
   // Whether it would wait too long for its value, in every region within its reach. It is then not worth an
   // estimate, and the dispatcher's Finish must follow.
   bool Sheds(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller,
-             const v1::RankRequest& request);
+             const frame::Request& request);
   void Start(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller);
-  void Reject(Time now, Inquiry& call, std::string error);
+  void Reject(Time now, Inquiry& call, std::string_view error);
   // Its caller no longer wants it.
   void Cancel(Time now, uint64_t id);
   // As Role::Expect.
   void Expect(std::span<const uint64_t> ids) const;
-  void OnReply(Time now, Peer& matcher, wire::Reply& reply);
+  void OnReply(Time now, Peer& matcher, frame::Reply& reply);
 
   const Admission& admission() const { return admission_; }
   // Whether it has lately sent work there.
@@ -104,7 +112,7 @@ class Calls final : private Dispatcher::Hop {
   Upstream* Choose(Time now, OpenRequest& request) override;
   bool Send(Time now, OpenRequest& request, Upstream& to) override;
   void Cancel(const OpenRequest& request, const Upstream& at) override {
-    parts_.mesh.SendCancel(at.link, request.message.work());
+    parts_.mesh.SendCancel(at.link, static_cast<const Inquiry&>(request).work);
   }
   void Probe(Time now, Upstream& peer) override { parts_.mesh.SendBeat(now, static_cast<Peer&>(peer), true); }
   void OnHealth(Time /*now*/, Upstream& /*peer*/) override { parts_.cells.Invalidate(); }
@@ -115,7 +123,7 @@ class Calls final : private Dispatcher::Hop {
   bool crowded() const override { return parts_.cells.Strained(opened_at_); }
 
   // What its caller keeps back follows the most `room` that any region had for it.
-  void SteerCaller(Time now, const Inquiry& call, const v1::RankRequest& request, float room);
+  void SteerCaller(Time now, const Inquiry& call, const frame::Request& request, float room);
   // The regions that a first attempt may go to.
   RegionSet InReach(Time now, const Inquiry& call, const Holders::Product* product);
   // The cell that the plan's shares name, or null if no region is near enough.
@@ -135,7 +143,9 @@ class Calls final : private Dispatcher::Hop {
     return call.region >= 0 && dispatcher_.IsQueued(call) && admission_.Level(now, call.region) >= 1;
   }
   bool MayBounceToCaller(Time now, const Inquiry& call);
-  void Respond(Time now, Inquiry& call, wire::Message&& message);
+  void OnRefusal(Time now, Peer& matcher, Inquiry& call, const frame::Reply& reply, Duration below);
+  void OnAnswer(Time now, Inquiry& call, frame::Reply& reply);
+  void Respond(Time now, Inquiry& call, frame::Response& response);
   CellMap& cells(Time now) { return parts_.cells.Refreshed(now); }
 
   Parts parts_;

@@ -8,6 +8,9 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/estimate.h"
 #include "tariff/economy/forced_depth.h"
+#include "tariff/economy/utf8.h"
+#include "tariff/frame/layout.h"
+#include "tariff/frame/public_api.h"
 #include "tariff/gateway/gateway.h"
 #include "tariff/learn/mean_gains.h"
 
@@ -43,23 +46,31 @@ std::string Quote(const std::string& name) {
   return absl::StrCat("'", absl::CEscape(name.substr(0, 64)), "'");
 }
 
-absl::Status Check(const v1::RankRequest& request) {
-  if (!(request.value() >= 0 && request.value() <= kMaxValue)) {
-    return Malformed("value must be a number from 0 to ", kMaxValue, ", not ", request.value());
+absl::Status Check(const frame::Request& request) {
+  if (!(request.value >= 0 && request.value <= kMaxValue)) {
+    return Malformed("value must be a number from 0 to ", kMaxValue, ", not ", request.value);
   }
-  if (request.surface().size() > kMaxSurfaceBytes) {
+  if (request.surface.size() > kMaxSurfaceBytes) {
     return Malformed("surface is longer than ", kMaxSurfaceBytes, " bytes");
   }
-  if (request.payload().size() > kMaxPayloadBytes) {
-    return Malformed("payload is ", request.payload().size(), " bytes, and the limit is ", kMaxPayloadBytes);
+  if (request.payload.size() > kMaxPayloadBytes) {
+    return Malformed("payload is ", request.payload.size(), " bytes, and the limit is ", kMaxPayloadBytes);
   }
-  if (request.features_size() > kMaxFeatures) {
-    return Malformed("there are ", request.features_size(), " features, and the limit is ", kMaxFeatures);
+  if (request.features.size() > kMaxFeatures) {
+    return Malformed("there are ", request.features.size(), " features, and the limit is ", kMaxFeatures);
   }
-  for (int index = 0; index < request.features_size(); ++index) {
-    if (!std::isfinite(request.features(index)))
+  for (size_t index = 0; index < request.features.size(); ++index) {
+    if (!std::isfinite(request.features[index]))
       return Malformed("feature ", index, " is not a finite number");
   }
+  // A plain caller's request has met none of a frame's limits yet.
+  if (request.traceparent.size() > frame::kMaxNameBytes)
+    return Malformed("traceparent is longer than ", frame::kMaxNameBytes, " bytes");
+  if (request.candidates && request.candidates->size() > frame::kMaxBytes)
+    return Malformed("the candidates are ", request.candidates->size(), " bytes, and the limit is ",
+                     frame::kMaxBytes);
+  if (!IsUtf8(request.surface)) return Malformed("surface is not UTF-8");
+  if (!IsUtf8(request.traceparent)) return Malformed("traceparent is not UTF-8");
   return absl::OkStatus();
 }
 
@@ -78,14 +89,14 @@ std::string UnknownName(const Pipeline& pipeline, const v1::Estimate& estimate) 
 }
 
 // A host knows only that a depth was forced or steered, and not why.
-v1::Explanation::Stop StopOf(const Pipeline& pipeline, const wire::Work& work, const v1::Answer& answer) {
-  const v1::Explanation::Stop stop = answer.explanation().stop();
+v1::Explanation::Stop StopOf(const Pipeline& pipeline, const frame::Work& work, const frame::Answer& answer) {
+  const v1::Explanation::Stop stop = answer.tail->explanation().stop();
   const bool steered = stop == v1::Explanation::EXPLORED;
-  const std::optional<int> assigned = AssignedDepth(pipeline, work);
-  const bool pinned = PinnedDepth(pipeline, work).has_value();
+  const std::optional<int> assigned = AssignedDepth(pipeline, work.bid);
+  const bool pinned = PinnedDepth(pipeline, work.bid).has_value();
   if (assigned && (steered || stop == v1::Explanation::PINNED) &&
-      (!pinned || assigned == pipeline.SeenBy(work.study().candidate()).FindDepth(answer.depth())))
-    return work.study().holdout() ? v1::Explanation::HOLDOUT : v1::Explanation::TRIAL;
+      (!pinned || assigned == pipeline.SeenBy(work.bid.study->candidate()).FindDepth(answer.depth)))
+    return work.bid.study->holdout() ? v1::Explanation::HOLDOUT : v1::Explanation::TRIAL;
   return steered && pinned ? v1::Explanation::PINNED : stop;
 }
 
@@ -112,8 +123,11 @@ void Estimator::Adopt(const SnapshotPtr& snapshot, std::string_view region) {
 }
 
 // A name that the policy lacks draws only a warning, or else removing a depth would fail every such caller.
-absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, wire::Work& work) {
-  const Catalog& catalog = pipeline_->SeenBy(work.study().candidate());
+absl::Status Estimator::ReadCallers(std::string_view serialized, frame::Work& work) {
+  if (!estimate_.ParseFromArray(serialized.data(), static_cast<int>(serialized.size())))
+    return Malformed("the estimate cannot be parsed");
+  const v1::Estimate& estimate = estimate_;
+  const Catalog& catalog = pipeline_->SeenBy(work.bid.study->candidate());
   size_t known = 0;
   for (int depth = 0; depth < catalog.depth_count(); ++depth) {
     const auto found = estimate.quality().find(catalog.depths()[depth].name);
@@ -149,18 +163,26 @@ absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, wire::Work& wo
   if (const std::string name = UnknownName(*pipeline_, estimate); !name.empty()) {
     ++unknown_names_;
     observer_.counts().set_unknown_name(name);
-    work.mutable_study()->set_warning(absl::StrCat("the estimate names ", name, ", which the policy lacks"));
+    work.bid.study.Edit().set_warning(absl::StrCat("the estimate names ", name, ", which the policy lacks"));
   }
   return absl::OkStatus();
 }
 
-bool Estimator::Write(wire::Work& work, bool from_caller) {
+absl::Status Estimator::AskModel(const frame::Request& request) {
+  // Only a host parses the candidates.
+  frame::Request shown = request;
+  shown.candidates.reset();
+  frame::Fill(shown, asked_).IgnoreError();
+  return Guarded([&] { return model_->Estimate(asked_, quality_, item_cost_us_); });
+}
+
+bool Estimator::Write(frame::Work& work, bool from_caller) {
   const Catalog& catalog = pipeline_->catalog();
   if (std::isnan(quality_[kBaseline]) && catalog.states_quality())
     quality_[kBaseline] = static_cast<float>(pipeline_->table().depths(kBaseline).quality());
   bool sound = !(std::abs(quality_[kBaseline]) > kMaxQuality);
-  work.mutable_gain()->Resize(catalog.depth_count(), 0);
-  float* const gain = work.mutable_gain()->mutable_data();
+  work.bid.gain.resize(catalog.depth_count(), 0);
+  float* const gain = work.bid.gain.data();
   gain[kBaseline] = 0;
   for (const int index : std::span(catalog.parents_first()).subspan(1)) {
     gain[index] = quality_[index] - quality_[kBaseline];
@@ -181,116 +203,121 @@ bool Estimator::Write(wire::Work& work, bool from_caller) {
     if (!from_caller)
       cost = std::clamp(cost, stated / kBaselineCostTolerance, stated * kBaselineCostTolerance);
   }
-  work.mutable_item_cost_us()->Add(item_cost_us_.begin(), item_cost_us_.end());
-  work.set_layout(catalog.layout());
+  work.bid.item_cost_us.assign(item_cost_us_.begin(), item_cost_us_.end());
+  work.bid.layout = catalog.layout();
   return sound;
 }
 
-absl::Status Estimator::Estimate(wire::Work& work, std::string_view caller) {
-  const v1::RankRequest& request = work.request();
+absl::Status Estimator::Estimate(frame::Work& work, std::string_view caller) {
+  const frame::Request& request = work.request;
   if (absl::Status checked = Check(request); !checked.ok()) return checked;
   std::ranges::fill(quality_, std::bit_cast<float>(kUnwritten));
   std::ranges::transform(catalog().scorers(), item_cost_us_.begin(), &Scorer::item_cost_us);
   offered_ = ~DepthSet{0};
   stated_.reset();
   absl::Status estimated;
-  if (request.has_estimate()) {
-    estimated = ReadCallers(request.estimate(), work);
+  if (request.estimate) {
+    estimated = ReadCallers(*request.estimate, work);
   } else if (model_ready_) {
-    estimated = Guarded([&] { return model_->Estimate(request, quality_, item_cost_us_); });
+    estimated = AskModel(request);
   }
   if (absl::IsInvalidArgument(estimated)) return estimated;
   if (stated_.any())
-    means_.Forecast(catalog(), {caller, request.surface()}, stated_, item_cost_us_, *work.mutable_study());
+    means_.Forecast(catalog(), {caller, request.surface}, stated_, item_cost_us_, work.bid.study.Edit());
 
   const float own_value = OwnValue(*snapshot_, request);
   const float value = WeightedValue(*pipeline_, own_value);
   valued_ = std::min(valued_ + 1, kValueMemory);
   mean_value_ += (value - mean_value_) / valued_;
-  work.set_value(value);
+  work.bid.value = value;
   const bool no_qualities = std::ranges::all_of(quality_, [](float quality) { return std::isnan(quality); });
   const bool unwritten = std::bit_cast<uint32_t>(quality_[kBaseline]) == kUnwritten;
   const bool sound =
-      estimated.ok() && (request.has_estimate() || model_ready_) && Write(work, request.has_estimate());
+      estimated.ok() && (request.estimate || model_ready_) && Write(work, request.estimate.has_value());
   left_alone_ = sound && unwritten;
   if (!sound || no_qualities || std::isnan(quality_[kBaseline])) FillBlind(work);
-  if (sound) std::ranges::copy(item_cost_us_, work.mutable_item_cost_us()->begin());
-  gain_repeats_.Add(work.gain());
-  cost_repeats_.Add(work.item_cost_us());
+  if (sound) std::ranges::copy(item_cost_us_, work.bid.item_cost_us.begin());
+  gain_repeats_.Add(work.bid.gain);
+  cost_repeats_.Add(work.bid.item_cost_us);
   Refine(work, own_value, sound);
-  work.mutable_request()->clear_estimate();
+  work.request.estimate.reset();
   return absl::OkStatus();
 }
 
-void Estimator::FillBlind(wire::Work& work) const {
-  MakeBlind(catalog(), work);
+void Estimator::FillBlind(frame::Work& work) const {
+  MakeBlind(catalog(), work.bid);
   if (catalog().states_quality()) return;
   const auto& fleets = observer_.guidance().mean_gain();
-  if (!fleets.empty()) return work.mutable_gain()->CopyFrom(fleets);
-  std::ranges::copy(guess_, work.mutable_gain()->begin());
+  if (!fleets.empty()) return work.bid.gain.assign(fleets.begin(), fleets.end());
+  std::ranges::copy(guess_, work.bid.gain.begin());
 }
 
-void Estimator::Refine(wire::Work& work, float own_value, bool sound) {
-  const bool supplied = !work.blind();
-  const std::span gains(work.mutable_gain()->mutable_data(), work.gain_size());
+void Estimator::Refine(frame::Work& work, float own_value, bool sound) {
+  const bool supplied = !work.bid.blind;
+  const std::span<float> gains(work.bid.gain);
   ByDepth before;
   std::ranges::copy(gains, before.begin());
-  learned_.Apply(catalog(), work.request(), own_value, supplied, gains,
-                 std::span(work.mutable_item_cost_us()->mutable_data(), work.item_cost_us_size()));
-  OfferOnly(catalog(), offered_, work);
+  learned_.Apply(catalog(), work.request, own_value, supplied, gains, work.bid.item_cost_us);
+  OfferOnly(catalog(), offered_, work.bid);
   observer_.Count(work, offered_);
   // With no model at all, the caller's value is the only guide there will be.
-  if (model_ != nullptr && !sound) work.set_value(mean_value_);
+  if (model_ != nullptr && !sound) work.bid.value = mean_value_;
 
   pipeline_->staged() ? AssignInArm(work)
                       : experiments_.Assign(observer_.guidance(), offered_, mean_value_, work);
-  if (work.study().judge() || observer_.Draw(work.study().has_explored_depth() || work.study().holdout())) {
-    work.mutable_study()->set_measure(true);
+  if (work.bid.study->judge() ||
+      observer_.Draw(work.bid.study->has_explored_depth() || work.bid.study->holdout())) {
+    work.bid.study.Edit().set_measure(true);
   }
-  if (learned_.HasGains(supplied)) work.mutable_study()->set_model(observer_.model().origin());
-  if (!sound || !(work.study().measure() || work.request().receipt())) return;
-  wire::Study& study = *work.mutable_study();
+  if (learned_.HasGains(supplied)) work.bid.study.Edit().set_model(observer_.model().origin());
+  if (!sound || !(work.bid.study->measure() || work.request.receipt)) return;
+  wire::Study& study = work.bid.study.Edit();
   study.mutable_supplied_cost_us()->Add(item_cost_us_.begin(), item_cost_us_.end());
   if (!supplied) return;
   study.mutable_supplied_gain()->Add(before.begin(), before.begin() + std::ssize(gains));
   study.set_supplied_baseline(quality_[kBaseline]);
 }
 
-void Estimator::AssignInArm(wire::Work& work) {
-  const Catalog& own = pipeline_->arm(work.study().candidate()).catalog;
+void Estimator::AssignInArm(frame::Work& work) {
+  const Catalog& own = pipeline_->arm(work.bid.study->candidate()).catalog;
   // A candidate must not seem better for stating higher qualities, or for having less to miss.
   ByDepth common;
-  std::ranges::copy(work.gain(), common.begin());
-  const bool stated = work.blind() && own.states_quality() && !learned_.HasGains(false);
-  if (stated) std::ranges::transform(own.depths(), work.mutable_gain()->begin(), &Depth::blind_gain);
-  KeepToArm(*pipeline_, work);
+  std::ranges::copy(work.bid.gain, common.begin());
+  const bool stated = work.bid.blind && own.states_quality() && !learned_.HasGains(false);
+  if (stated) std::ranges::transform(own.depths(), work.bid.gain.begin(), &Depth::blind_gain);
+  KeepToArm(*pipeline_, work.bid);
   experiments_.Assign(observer_.guidance(), offered_ & own.enabled(), mean_value_, work);
-  wire::Study& study = *work.mutable_study();
-  if (study.step() != 0 && !work.blind()) study.set_supplied_baseline(quality_[kBaseline]);
+  wire::Study& study = work.bid.study.Edit();
+  if (study.step() != 0 && !work.bid.blind) study.set_supplied_baseline(quality_[kBaseline]);
   if (study.step() != 0 || pipeline_->shadow())
-    study.mutable_common_gain()->Add(common.begin(), common.begin() + work.gain_size());
+    study.mutable_common_gain()->Add(common.begin(), common.begin() + std::ssize(work.bid.gain));
 }
 
-void Estimator::Repeats::Add(const google::protobuf::RepeatedField<float>& estimate) {
+void Estimator::Repeats::Add(absl::Span<const float> estimate) {
   count += std::ranges::equal(estimate, last) ? 1 : 0;
   last.assign(estimate.begin(), estimate.end());
 }
 
-void Estimator::OnAnswer(const wire::Work& work, v1::Answer& answer) {
-  means_.OnAnswer(catalog(), work, answer.measured());
+void Estimator::OnAnswer(const frame::Work& work, frame::Answer& answer) {
+  if (answer.tail) means_.OnAnswer(catalog(), work.bid, answer.tail->measured());
   experiments_.OnAnswer(work, answer);
   observer_.OnAnswer(work, answer);
   Complete(work, answer);
 }
 
-void Estimator::Complete(const wire::Work& work, v1::Answer& answer) {
-  if (!work.study().warning().empty())
-    answer.set_warning(
-        absl::StrCat(work.study().warning(), answer.warning().empty() ? "" : "; ", answer.warning()));
-  if (answer.has_explanation()) answer.mutable_explanation()->set_product(pipeline_->name());
+void Estimator::Complete(const frame::Work& work, frame::Answer& answer) {
+  const wire::Study& study = *work.bid.study;
+  if (!study.warning().empty()) {
+    v1::Answer& tail = answer.tail.Edit();
+    tail.set_warning(absl::StrCat(study.warning(), tail.warning().empty() ? "" : "; ", tail.warning()));
+  }
   observer_.Complete(work, answer);
-  if (answer.has_explanation()) answer.mutable_explanation()->set_stop(StopOf(*pipeline_, work, answer));
-  answer.set_staged(work.study().candidate());
+  if (answer.tail->has_explanation()) {
+    v1::Explanation& explanation = *answer.tail.Edit().mutable_explanation();
+    explanation.set_product(pipeline_->name());
+    explanation.set_stop(StopOf(*pipeline_, work, answer));
+  }
+  if (answer.tail || study.candidate()) answer.tail.Edit().set_staged(study.candidate());
 }
 
 void Estimator::OnGuidance(Time now, wire::Guidance guidance) {

@@ -34,16 +34,16 @@ class Estimator {
 
   // The snapshot has its product. `region` is the gateway's.
   void Adopt(const SnapshotPtr& snapshot, std::string_view region = {});
-  // Fills in the estimate of `work.request()`. Its study says which arm it is in, and which step it counts
+  // Fills in the estimate of `work.request`. Its study says which arm it is in, and which step it counts
   // for. An error says why the request is malformed.
-  absl::Status Estimate(wire::Work& work, std::string_view caller = {});
+  absl::Status Estimate(frame::Work& work, std::string_view caller = {});
   // Whether the model failed on the work that was last estimated. Without a model, or with one that leaves
   // the qualities alone, blind work is no fault.
-  bool FellBack(const wire::Work& work) const { return model_ != nullptr && work.blind() && !left_alone_; }
+  bool FellBack(const frame::Work& work) const { return model_ != nullptr && work.bid.blind && !left_alone_; }
   // Learns from the final answer to `work`, and completes it.
-  void OnAnswer(const wire::Work& work, v1::Answer& answer);
+  void OnAnswer(const frame::Work& work, frame::Answer& answer);
   // For every answer that goes to the caller, since it may have to make do with a provisional one.
-  void Complete(const wire::Work& work, v1::Answer& answer);
+  void Complete(const frame::Work& work, frame::Answer& answer);
   // The origin of the learned model that it holds.
   uint64_t model() const { return observer_.model().origin(); }
   Observer& observer() { return observer_; }
@@ -58,21 +58,22 @@ class Estimator {
   // Counts the supplied estimates that equal the one before. A model that has gone constant is right on
   // average, so no ratio of observed to predicted shows it.
   struct Repeats {
-    void Add(const google::protobuf::RepeatedField<float>& estimate);
+    void Add(absl::Span<const float> estimate);
 
     std::vector<float> last;
     uint64_t count = 0;
   };
 
   const Catalog& catalog() const { return pipeline_->catalog(); }
-  absl::Status ReadCallers(const v1::Estimate& estimate, wire::Work& work);
+  absl::Status ReadCallers(std::string_view serialized, frame::Work& work);
+  absl::Status AskModel(const frame::Request& request);
   // False if the figures are nonsense.
-  bool Write(wire::Work& work, bool from_caller);
-  void FillBlind(wire::Work& work) const;
+  bool Write(frame::Work& work, bool from_caller);
+  void FillBlind(frame::Work& work) const;
   // Applies the learned model, and any experiment. A `sound` estimate that is blind has only costs.
-  void Refine(wire::Work& work, float own_value, bool sound);
+  void Refine(frame::Work& work, float own_value, bool sound);
   // Under a rollout, in place of the experiments alone: keeps the request to its arm.
-  void AssignInArm(wire::Work& work);
+  void AssignInArm(frame::Work& work);
   void LayOutModel();
 
   ProductId product_;
@@ -81,6 +82,9 @@ class Estimator {
   bool model_ready_ = false;
   SnapshotPtr snapshot_;
   PipelinePtr pipeline_;
+  // The request in hand, as the model takes it, and its caller's estimate.
+  v1::RankRequest asked_;
+  v1::Estimate estimate_;
   std::vector<float> quality_;
   std::vector<float> item_cost_us_;
   // The depths that the request in hand may be served at.

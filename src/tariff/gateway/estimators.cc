@@ -64,25 +64,31 @@ uint64_t Estimators::ModelOf(ProductId product) const {
   return found != nullptr ? found->estimator.model() : 0;
 }
 
-void Estimators::OnAnswer(ProductId product, const wire::Work& work, v1::Answer& answer, bool provisional) {
-  if (work.study().candidate()) UseCandidatesNames(snapshot_->pipelines().WithId(product).get(), answer);
+void Estimators::OnAnswer(ProductId product, const frame::Work& work, frame::Answer& answer,
+                          bool provisional) {
+  if (work.bid.study->candidate()) {
+    const Pipeline* pipeline = snapshot_->pipelines().WithId(product).get();
+    answer.depth = renamed_ = CandidatesName(pipeline, std::string(answer.depth));
+    if (answer.tail->has_explanation()) UseCandidatesNames(pipeline, answer.tail.Edit());
+  }
   Product* found = products_.Find(product);
-  if (found == nullptr) return answer.clear_measured();
+  if (found == nullptr) return answer.tail.Edit().clear_measured();
   provisional ? found->estimator.Complete(work, answer) : found->estimator.OnAnswer(work, answer);
 }
 
-Split::Ticket Estimators::Enrol(const Pipeline& pipeline, const v1::RankRequest& request) {
+Split::Ticket Estimators::Enrol(const Pipeline& pipeline, const frame::Call& call) {
   if (!pipeline.staged()) return {};
-  const float value = request.value() >= 0 ? OwnValue(*snapshot_, request) : 0;
+  const frame::Request& request = call.request;
+  const float value = request.value >= 0 ? OwnValue(*snapshot_, request) : 0;
   return Of(pipeline.product())
       .split()
-      .Enrol(UserOf(request.user_id(), request.copy_key()), value, request.duplicate());
+      .Enrol(UserOf(request.user_id, call.attempt.key), value, call.attempt.retry);
 }
 
-void Estimators::OnCounted(ProductId product, const Split::Ticket& ticket, const wire::Work& work,
-                           const v1::RankResponse& response, Split::Taken taken) {
+void Estimators::OnCounted(ProductId product, const Split::Ticket& ticket, const frame::Work& work,
+                           const frame::Outcome& outcome, Split::Taken taken) {
   if (Product* found = products_.Find(product))
-    found->estimator.split().OnResponse(ticket, work, response, taken);
+    found->estimator.split().OnResponse(ticket, work, outcome, taken);
 }
 
 void Estimators::OnCallersRefusals(const v1::OwnRefusals& refusals) {

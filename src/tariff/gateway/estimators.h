@@ -22,13 +22,14 @@ class Estimators {
   Estimator& Of(ProductId product) { return products_.Find(product)->estimator; }
   // The origin of the learned model that it holds for the product, or 0.
   uint64_t ModelOf(ProductId product) const;
-  // Completes an answer for its caller, and learns from a final one. The product may have gone.
-  void OnAnswer(ProductId product, const wire::Work& work, v1::Answer& answer, bool provisional);
+  // Completes an answer for its caller, and learns from a final one. The product may have gone. The answer
+  // holds until the next.
+  void OnAnswer(ProductId product, const frame::Work& work, frame::Answer& answer, bool provisional);
   // For work that a rollout counts, after OnAnswer.
-  void OnCounted(ProductId product, const Split::Ticket& ticket, const wire::Work& work,
-                 const v1::RankResponse& response, Split::Taken taken);
+  void OnCounted(ProductId product, const Split::Ticket& ticket, const frame::Work& work,
+                 const frame::Outcome& outcome, Split::Taken taken);
   // An empty ticket, unless the product has a rollout under way.
-  Split::Ticket Enrol(const Pipeline& pipeline, const v1::RankRequest& request);
+  Split::Ticket Enrol(const Pipeline& pipeline, const frame::Call& call);
   void OnCallersRefusals(const v1::OwnRefusals& refusals);
   // For callers, with the draws as they are at this gateway.
   v1::Deadlines Deadlines();
@@ -59,6 +60,8 @@ class Estimators {
   absl::flat_hash_map<uint64_t, ProductId> by_receipt_layout_;
   // Of the products that have gone, so that no counter falls.
   Estimator::Counts former_;
+  // The depth of the last answer to a rollout's user.
+  std::string renamed_;
   uint64_t accepted_ = 0;
   uint64_t rejected_ = 0;
 };

@@ -29,8 +29,8 @@ constexpr float kCostMemory = 100;
 constexpr uint64_t kHoldoutSalt = 0x686f6c646f7574;
 
 // Comes before a bid replaces the value or the gains.
-void KeepTrueWorth(wire::Work& work) {
-  for (const float gain : work.gain()) work.mutable_study()->add_true_worth(work.value() * gain);
+void KeepTrueWorth(frame::Work& work) {
+  for (const float gain : work.bid.gain) work.bid.study.Edit().add_true_worth(work.bid.value * gain);
 }
 
 }  // namespace
@@ -58,13 +58,13 @@ void Experiments::Adopt(const Snapshot& snapshot, const PipelinePtr& pipeline) {
   }
 }
 
-void Experiments::OnAnswer(const wire::Work& work, const v1::Answer& answer) {
-  if (!work.study().has_propensity() && !judging_cost_) return;
+void Experiments::OnAnswer(const frame::Work& work, const frame::Answer& answer) {
+  if (!work.bid.study->has_propensity() && !judging_cost_) return;
   const int served =
-      pipeline_->SeenBy(work.study().candidate()).FindDepth(answer.depth()).value_or(kBaseline);
+      pipeline_->SeenBy(work.bid.study->candidate()).FindDepth(answer.depth).value_or(kBaseline);
   mean_cost_ += (costs_[served] - mean_cost_) / kCostMemory;
   credit_ = std::min(credit_ + costs_[served] * exploring_, std::ranges::max(costs_) * 2);
-  if (const uint32_t depth = work.study().explored_depth(); depth != kBaseline && depth < cuts_.size())
+  if (const uint32_t depth = work.bid.study->explored_depth(); depth != kBaseline && depth < cuts_.size())
     cuts_[depth] = std::clamp(cuts_[depth] + (std::cmp_equal(served, depth) ? -kRelief : 1), 0.F, kMostCuts);
 }
 
@@ -84,20 +84,20 @@ float Experiments::JudgedShare(const wire::Guidance& guidance) const {
 }
 
 void Experiments::Assign(const wire::Guidance& guidance, DepthSet offered, float mean_value,
-                         wire::Work& work) {
+                         frame::Work& work) {
   if (pipeline_->pinned_depth()) return;
   const float high_bid = std::min<float>(kHighBid * mean_value, kMaxValue);
   offered &= pipeline_->catalog().enabled();
-  if (pipeline_->staged() && Fix(pipeline_->arm(work.study().candidate()), guidance, offered, high_bid, work))
+  if (pipeline_->staged() &&
+      Fix(pipeline_->arm(work.bid.study->candidate()), guidance, offered, high_bid, work))
     return;
   if (holdout_depth_ && !Has(offered, *holdout_depth_)) {
-    work.mutable_study()->set_outside_holdout(true);
+    work.bid.study.Edit().set_outside_holdout(true);
   } else if (holdout_depth_) {
-    if (PlaceOfUser(work.request().user_id(), holdout_salt_, random_) <
-        pipeline_->learning().holdout_share()) {
-      work.mutable_study()->set_holdout(true);
+    if (PlaceOfUser(work.request.user_id, holdout_salt_, random_) < pipeline_->learning().holdout_share()) {
+      work.bid.study.Edit().set_holdout(true);
       KeepTrueWorth(work);
-      work.set_value(high_bid);
+      work.bid.value = high_bid;
       return Steer(*holdout_depth_, offered, guidance.least_gain(), floor_ * kHighBid, work);
     }
   }
@@ -105,38 +105,39 @@ void Experiments::Assign(const wire::Guidance& guidance, DepthSet offered, float
   if (!Explore(guidance, offered, work)) return;
   ++explored_;
   KeepTrueWorth(work);
-  work.mutable_study()->set_judge(judging_cost_.has_value());
-  work.set_value(judging_cost_ ? high_bid : std::max(work.value(), mean_value));
-  const auto depth = static_cast<int>(work.study().explored_depth());
+  work.bid.study.Edit().set_judge(judging_cost_.has_value());
+  work.bid.value = judging_cost_ ? high_bid : std::max(work.bid.value, mean_value);
+  const auto depth = static_cast<int>(work.bid.study->explored_depth());
   Steer(depth, offered, guidance.least_gain(), judging_cost_ ? floor_ * kHighBid : RaisedBid(depth), work);
 }
 
 // The bid is in the gain, so that both arms are still refused and shed by their own values.
 bool Experiments::Fix(const Arm& arm, const wire::Guidance& guidance, DepthSet offered, float high_bid,
-                      wire::Work& work) const {
+                      frame::Work& work) const {
   if (!arm.fixed_depth) return false;
-  work.mutable_study()->set_outside_holdout(true);
+  work.bid.study.Edit().set_outside_holdout(true);
   // Only a pin overrides a caller's estimate.
   if (arm.on_trial && !Has(offered, *arm.fixed_depth)) return true;
   KeepTrueWorth(work);
   std::array<float, kMaxDepths> own{};
-  if (arm.on_trial) std::ranges::copy(work.gain(), own.begin());
-  const float bid = high_bid > 0 ? std::max(high_bid, kHighBid * work.value()) : kHighBid;
-  work.set_value(std::max(work.value(), bid / kMostGainFactor));
-  work.mutable_study()->set_explored_depth(*arm.fixed_depth);
+  if (arm.on_trial) std::ranges::copy(work.bid.gain, own.begin());
+  const float bid = high_bid > 0 ? std::max(high_bid, kHighBid * work.bid.value) : kHighBid;
+  work.bid.value = std::max(work.bid.value, bid / kMostGainFactor);
+  work.bid.study.Edit().set_explored_depth(*arm.fixed_depth);
   Steer(*arm.fixed_depth, arm.on_trial ? offered : arm.catalog.enabled(), guidance.least_gain(), floor_,
         work);
   // Where the model on trial cannot be had, the request buys what it would have.
-  for (int depth = 0; depth < work.gain_size(); ++depth) {
+  for (int depth = 0; depth < std::ssize(work.bid.gain); ++depth) {
     const bool steered = !arm.on_trial || depth == arm.fixed_depth;
-    work.set_gain(depth, steered ? std::min(work.gain(depth) * bid / work.value(), kMaxQuality) : own[depth]);
+    work.bid.gain[depth] =
+        steered ? std::min(work.bid.gain[depth] * bid / work.bid.value, kMaxQuality) : own[depth];
   }
   return true;
 }
 
-bool Experiments::Explore(const wire::Guidance& guidance, DepthSet offered, wire::Work& work) {
+bool Experiments::Explore(const wire::Guidance& guidance, DepthSet offered, frame::Work& work) {
   const float judged = judging_cost_ ? JudgedShare(guidance) : 0;
-  const int depths = judging_cost_ ? work.gain_size() : guidance.explore_size();
+  const int depths = judging_cost_ ? static_cast<int>(work.bid.gain.size()) : guidance.explore_size();
   const double draw = random_.Uniform();
   double sum = 0;
   for (int depth = 0; depth < depths; ++depth) {
@@ -144,25 +145,26 @@ bool Experiments::Explore(const wire::Guidance& guidance, DepthSet offered, wire
     const float share = judging_cost_ ? judged : guidance.explore(depth);
     sum += share;
     if (draw >= sum) continue;
-    work.mutable_study()->set_explored_depth(depth);
-    work.mutable_study()->set_propensity(share);
+    work.bid.study.Edit().set_explored_depth(depth);
+    work.bid.study.Edit().set_propensity(share);
     return true;
   }
-  if (sum > 0) work.mutable_study()->set_propensity(static_cast<float>(1 - sum));
+  if (sum > 0) work.bid.study.Edit().set_propensity(static_cast<float>(1 - sum));
   return false;
 }
 
 void Experiments::Steer(int depth, DepthSet offered, float least_gain, Price least_bid,
-                        wire::Work& work) const {
+                        frame::Work& work) const {
   const Compute whole = costs_[depth] - costs_[kBaseline];
-  const float bid = work.value() > 0 ? std::min((least_bid * whole).amount / work.value(), kMaxQuality) : 0;
-  const float gain = std::max({std::ranges::max(work.gain()), least_gain, bid, 1 / kMaxQuality});
-  std::ranges::fill(*work.mutable_gain(), 0);
+  const float bid =
+      work.bid.value > 0 ? std::min((least_bid * whole).amount / work.bid.value, kMaxQuality) : 0;
+  const float gain = std::max({std::ranges::max(work.bid.gain), least_gain, bid, 1 / kMaxQuality});
+  std::ranges::fill(work.bid.gain, 0);
   for (; depth != kBaseline; depth = pipeline_->catalog().depths()[depth].parent) {
     if (!Has(offered, depth)) continue;
     // Convex, so that a depth on the way is only where a cut stops.
     const float part = (costs_[depth] - costs_[kBaseline]) / whole;
-    work.set_gain(depth, gain * part * part);
+    work.bid.gain[depth] = gain * part * part;
   }
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "tariff/economy/random.h"
+#include "tariff/frame/types.h"
 #include "tariff/policy/snapshot.h"
 #include "tariff/wire/learning.pb.h"
-#include "tariff/wire/link.pb.h"
 
 namespace tariff {
 
@@ -17,22 +17,22 @@ class Experiments {
 
   void Adopt(const Snapshot& snapshot, const PipelinePtr& pipeline);
   // `offered` are the depths that the caller's estimate allows.
-  void Assign(const wire::Guidance& guidance, DepthSet offered, float mean_value, wire::Work& work);
-  void OnAnswer(const wire::Work& work, const v1::Answer& answer);
+  void Assign(const wire::Guidance& guidance, DepthSet offered, float mean_value, frame::Work& work);
+  void OnAnswer(const frame::Work& work, const frame::Answer& answer);
   uint64_t explored() const { return explored_; }
 
  private:
   // Each returns whether it has picked the request.
   bool Fix(const Arm& arm, const wire::Guidance& guidance, DepthSet offered, float high_bid,
-           wire::Work& work) const;
-  bool Explore(const wire::Guidance& guidance, DepthSet offered, wire::Work& work);
+           frame::Work& work) const;
+  bool Explore(const wire::Guidance& guidance, DepthSet offered, frame::Work& work);
   // By depth.
   float JudgedShare(const wire::Guidance& guidance) const;
   // What an explorer of `depth` bids at least. An underrated depth would otherwise never be tried.
   Price RaisedBid(int depth);
   // Makes the way to `depth` one step, which gains as much as the best depth would have, or else what
   // `least_bid` takes.
-  void Steer(int depth, DepthSet offered, float least_gain, Price least_bid, wire::Work& work) const;
+  void Steer(int depth, DepthSet offered, float least_gain, Price least_bid, frame::Work& work) const;
 
   Random random_;
   PipelinePtr pipeline_;

@@ -2,17 +2,16 @@
 
 #include <bit>
 
+#include "tariff/frame/public_api.h"
 #include "tariff/gateway/calls.h"
 #include "tariff/gateway/estimators.h"
 #include "tariff/gateway/process.h"
 #include "tariff/gateway/reports.h"
 #include "tariff/gateway/siblings.h"
-#include "tariff/mesh/candidates.h"
 #include "tariff/mesh/cause.h"
 #include "tariff/mesh/far_links.h"
 #include "tariff/mesh/open_limit.h"
 #include "tariff/mesh/router_role.h"
-#include "tariff/mesh/spares.h"
 
 namespace tariff {
 namespace {
@@ -89,6 +88,14 @@ class Gateway final : public RouterRole {
     Announce(now);
   }
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
+  void OnPeerReply(Time now, Peer& peer, frame::Reply& reply) override {
+    if (peer.Is(wire::Hello::MATCHER)) calls_.OnReply(now, peer, reply);
+  }
+  void OnPeerWork(Time /*now*/, Peer& /*peer*/, frame::Work& /*work*/) override {}
+  void OnPeerCancel(Time /*now*/, Peer& /*peer*/, const frame::Cancel& /*cancel*/) override {}
+  void OnCallerCall(Time now, LinkId link, const Credential& caller, frame::Call& call) override {
+    OnRequest(now, link, caller.name, call, /*report=*/nullptr);
+  }
   void OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) override;
   void OnCallerGone(Time now, LinkId link) override {
     for (const uint64_t call : streams_.OnGone(link)) calls_.Cancel(now, call);
@@ -107,8 +114,8 @@ class Gateway final : public RouterRole {
   }
   void OnTick(Time now) override;
 
-  void OnRequest(Time now, LinkId link, const std::string& caller, wire::Message&& message);
-  void OnPing(Time now, LinkId link, const wire::Message& ping);
+  void OnRequest(Time now, LinkId link, const std::string& caller, frame::Call& asked, v1::Outcomes* report);
+  void OnPing(Time now, LinkId link, const v1::RankRequest& ping, const frame::Call& timing);
   void OnGatewayList(Time now, const Peer& coordinator, const wire::GatewayList& list);
   void Relink(Time now);
   void Announce(Time now);
@@ -206,13 +213,13 @@ void Gateway::Relink(Time now) {
   Announce(now);
 }
 
-void Gateway::OnPing(Time now, LinkId link, const wire::Message& ping) {
-  tally_.OnCallersRefusals(ping.call().own_refusals());
-  estimators_.OnCallersRefusals(ping.call().own_refusals());
+void Gateway::OnPing(Time now, LinkId link, const v1::RankRequest& ping, const frame::Call& timing) {
+  tally_.OnCallersRefusals(ping.own_refusals());
+  estimators_.OnCallersRefusals(ping.own_refusals());
   v1::Pulse pulse;
   pulse.set_address(config_.advertise);
-  if (ping.call().has_place()) *pulse.mutable_gateways() = siblings_.For(ping.call().place());
-  streams_.OnPing(now, link, ping, std::move(pulse));
+  if (ping.has_place()) *pulse.mutable_gateways() = siblings_.For(ping.place());
+  streams_.OnPing(now, link, timing, std::move(pulse));
 }
 
 void Gateway::Announce(Time now) {
@@ -236,10 +243,17 @@ void Gateway::Announce(Time now) {
 
 void Gateway::OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) {
   if (!message.has_call()) return Drop(now, link);
-  const v1::RankRequest& request = message.call();
-  if (!request.ping()) return OnRequest(now, link, caller.name, std::move(message));
-  if (!request.cancel()) return OnPing(now, link, message);
-  for (const uint64_t call : streams_.CallsOf(link, request.tag())) calls_.Cancel(now, call);
+  v1::RankRequest& request = *message.mutable_call();
+  if (request.ping() && request.cancel()) {
+    for (const uint64_t call : streams_.CallsOf(link, request.tag())) calls_.Cancel(now, call);
+    return;
+  }
+  std::string scratch;
+  frame::Call call = frame::CallOf(request, scratch);
+  call.waited = Duration(message.waited_us());
+  if (message.has_unread_us()) call.unread = Duration(message.unread_us());
+  if (request.ping()) return OnPing(now, link, request, call);
+  OnRequest(now, link, caller.name, call, request.has_report() ? request.mutable_report() : nullptr);
 }
 
 // It covers a wait for a core, as far as a long way to the hosts leaves time for that.
@@ -249,36 +263,36 @@ Duration MarginForPlainCaller(Duration deadline, Duration given, const Streams::
                   std::min<Duration>(kWaitForACore, (given - std::max(news.onward, news.room)) / 5));
 }
 
-void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::Message&& message) {
-  const Streams::Wait waited = streams_.OnRequest(now, link, message);
-  std::unique_ptr<v1::RankRequest> request(message.release_call());
-  const Addressee addressee{link, request->request_id(), request->tag(), request->provisional()};
+void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, frame::Call& asked,
+                        v1::Outcomes* report) {
+  const Streams::Wait waited = streams_.OnRequest(now, link, asked);
+  const frame::Attempt& attempt = asked.attempt;
+  const frame::Request& request = asked.request;
+  const Addressee addressee{link, request.request_id, attempt.id, asked.provisional};
   // A plain stream hears nothing of a drain, and would keep the gateway busy for ever.
   const bool stopping = now - kDrainNotice >= drain_at_;
-  if (request->has_report() && snapshot() && !stopping)
-    return reports_.Add(now, addressee, std::move(*request->mutable_report()));
-  const Pipeline* pipeline = snapshot() ? snapshot()->pipelines().Named(request->product()).get() : nullptr;
+  if (report != nullptr && snapshot() && !stopping) return reports_.Add(now, addressee, std::move(*report));
+  const Pipeline* pipeline = snapshot() ? snapshot()->pipelines().Named(request.product).get() : nullptr;
   const bool staged = pipeline != nullptr && pipeline->staged();
-  const Split::Ticket ticket = staged ? estimators_.Enrol(*pipeline, *request) : Split::Ticket{};
+  const Split::Ticket ticket = staged ? estimators_.Enrol(*pipeline, asked) : Split::Ticket{};
   const Duration longest = pipeline != nullptr ? pipeline->deadline() : deadline_;
   const Duration deadline = staged ? pipeline->arm(ticket.candidate).deadline : longest;
-  const Duration given =
-      request->has_time_left_us() ? std::max(Duration(request->time_left_us()), Duration::zero()) : deadline;
+  const Duration given = asked.timed ? std::max(attempt.time_left, Duration::zero()) : deadline;
   // A caller that holds the baseline and states its time keeps a margin of its own. For any other, a stall
   // here would mean lateness.
-  const bool keeps_time = request->provisional() && given < deadline;
+  const bool keeps_time = asked.provisional && given < deadline;
   const Duration margin =
       keeps_time ? Duration{} : MarginForPlainCaller(deadline, std::min(given, deadline), streams_.news());
   auto& call = calls_.Open(now, now + std::min(given, deadline) - waited.whole - margin, addressee);
   call.timeout = std::min(std::max(given, streams_.ShortestTimeout(link)), deadline);
   call.deadline = deadline;
   call.ticket = ticket;
-  call.refused_before = request->refused_before();
-  if (snapshot() && pipeline == nullptr && !request->has_report())
-    return calls_.Reject(now, call, UnknownProduct(request->product()));
+  call.refused_before = asked.refused_before;
+  if (snapshot() && pipeline == nullptr && report == nullptr)
+    return calls_.Reject(now, call, UnknownProduct(request.product));
   if (pipeline != nullptr) call.product = pipeline->product();
   const Duration shortest = staged ? std::min(deadline, pipeline->arm(!ticket.candidate).deadline) : deadline;
-  if (request->provisional() && shortest < deadline_) call.told_deadline = shortest;
+  if (asked.provisional && shortest < deadline_) call.told_deadline = shortest;
   if (given == Duration::zero())
     return calls_.Reject(now, call, "no time is left: time_left_us must be above 0");
   if (calls_.size() > OpenLimitFor(call.due - now, config_.max_in_flight))
@@ -287,44 +301,30 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   if (pipeline == nullptr || !home_ || call.reason != v1::Refusal::NO_TIME)
     return calls_.dispatcher().Finish(now, call);
 
-  call.margin = std::min(Duration(request->margin_us()), deadline);
-  if (keeps_time) call.grace = std::min(Duration(request->grace_us()), deadline - given);
+  call.margin = std::min(attempt.margin, deadline);
+  if (keeps_time) call.grace = std::min(attempt.grace, deadline - given);
   call.claim = {{waited.here, network().CoreWait(now, waited.here)}, deadline, call.timeout};
-  if (calls_.Sheds(now, call, *pipeline, caller, *request)) return calls_.dispatcher().Finish(now, call);
+  if (calls_.Sheds(now, call, *pipeline, caller, request)) return calls_.dispatcher().Finish(now, call);
   // Only a caller that keeps its own time asks again.
   call.waits = !keeps_time;
-  call.may_bounce = request->may_bounce();
-  call.earlier_casualties = StatedCasualties(request->casualties());
-  call.message.set_allocated_work(SpareWork().release());
-  wire::Work& work = *call.message.mutable_work();
+  call.may_bounce = attempt.may_bounce;
+  call.earlier_casualties = StatedCasualties(attempt.casualties);
+  frame::Work& work = call.work;
   // A caller that repeats a key by mistake must not get another user's answer, nor a copy the other side's.
-  const uint64_t asker = Random::Mix(Random::Mix(request->user_id()) + request->request_id()) +
+  const uint64_t asker = Random::Mix(Random::Mix(request.user_id) + request.request_id) +
                          (ticket.candidate ? Random::kGolden : 0);
-  work.set_key(request->copy_key() != 0 ? request->copy_key() + asker : keys_.Next());
-  work.set_retry(request->duplicate());
-  if (ticket.candidate) work.mutable_study()->set_candidate(true);
-  if (ticket.step != 0) work.mutable_study()->set_step(ticket.step);
-  request->clear_copy_key();
-  request->clear_duplicate();
-  request->clear_refused_before();
-  request->clear_own_refusals();
-  request->clear_casualties();
-  request->clear_may_bounce();
-  request->clear_margin_us();
-  request->clear_grace_us();
-  request->clear_tag();
-  request->clear_provisional();
-  request->clear_sent_us();
-  request->clear_time_left_us();
-  work.set_allocated_request(request.release());
+  work.attempt.key = attempt.key != 0 ? attempt.key + asker : keys_.Next();
+  work.attempt.retry = attempt.retry;
+  if (ticket.candidate) work.bid.study.Edit().set_candidate(true);
+  if (ticket.step != 0) work.bid.study.Edit().set_step(ticket.step);
+  work.request = std::move(asked.request);
   Estimator& estimator = estimators_.Of(call.product);
   if (const absl::Status estimated = estimator.Estimate(work, caller); !estimated.ok()) {
     return calls_.Reject(now, call, AsCause(estimated.message()));
   }
   if (estimator.FellBack(work)) tally_.OnFallback(call.product);
-  PackCandidates(work);
-  work.set_id(call.id);
-  work.set_entry_time_left_us((call.due - now).count());
+  work.attempt.id = call.id;
+  work.entry.time_left = call.due - now;
   calls_.Start(now, call, *pipeline, caller);
 }
 
@@ -336,10 +336,9 @@ void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     if (home_ && listed_ != directory_.revision()) Relink(now);
     return;
   }
-  if (!peer.Is(wire::Hello::MATCHER) || !(message.has_reply() || message.has_beat())) {
+  if (!peer.Is(wire::Hello::MATCHER) || !message.has_beat()) {
     return OnUplinkMessage(now, peer, message);
   }
-  if (message.has_reply()) return calls_.OnReply(now, peer, *message.mutable_reply());
   peer.stated_lag = StatedLag(peer.beat.cell().lag_ms());
   calls_.dispatcher().OnHeard(now, peer, peer.beat.received(), peer.stated_lag);
   cells_.OnBeat(now, peer);

@@ -27,8 +27,10 @@ bool Sound(const wire::Guidance& guidance, const Catalog& catalog) {
 
 }  // namespace
 
-float OwnValue(const Snapshot& snapshot, const v1::RankRequest& request) {
-  return static_cast<float>(std::min(kMaxValue, request.value() * snapshot.SurfaceWeight(request.surface())));
+float OwnValue(const Snapshot& snapshot, const frame::Request& request) {
+  const bool weighted = !snapshot.policy().surface_weights().empty();
+  const float weight = weighted ? snapshot.SurfaceWeight(std::string(request.surface)) : 1;
+  return static_cast<float>(std::min(kMaxValue, request.value * weight));
 }
 
 float WeightedValue(const Pipeline& pipeline, float own_value) {
@@ -45,10 +47,10 @@ void Observer::Adopt(const SnapshotPtr& snapshot, const PipelinePtr& pipeline) {
   if (guidance_.layout() != catalog().layout()) guidance_.Clear();
 }
 
-void Observer::Count(const wire::Work& work, DepthSet offered) {
+void Observer::Count(const frame::Work& work, DepthSet offered) {
   counts().set_requests(counts().requests() + 1);
-  if (work.blind()) return counts().set_blind(counts().blind() + 1);
-  if (!catalog().states_quality()) supplied_.Add(work.gain(), offered);
+  if (work.bid.blind) return counts().set_blind(counts().blind() + 1);
+  if (!catalog().states_quality()) supplied_.Add(work.bid.gain, offered);
 }
 
 void Observer::AddMeanGains(Time now) {
@@ -64,18 +66,19 @@ bool Observer::Draw(bool rare) {
   return AnswerShare() > 0 && random_.Uniform() < KeptShare(AnswerShare(), rare);
 }
 
-wire::Sample Observer::Describe(const wire::Work& work, int depth) {
-  const v1::RankRequest& request = work.request();
-  const wire::Study& study = work.study();
+wire::Sample Observer::Describe(const frame::Work& work, int depth) {
+  const frame::Request& request = work.request;
+  const wire::Study& study = *work.bid.study;
   wire::Sample sample;
   // The key keeps ids apart where gateways, or runs of one, have the same seed.
-  sample.set_id(random_.Next() ^ Random::Mix(work.key()));
-  sample.set_layout(work.layout());
+  sample.set_id(random_.Next() ^ Random::Mix(work.attempt.key));
+  sample.set_layout(work.bid.layout);
   sample.set_depth(depth);
-  sample.mutable_features()->Reserve(request.features_size());
-  for (const double feature : request.features()) sample.add_features(Narrow(feature));
+  sample.mutable_features()->Reserve(static_cast<int>(request.features.size()));
+  for (size_t index = 0; index < request.features.size(); ++index)
+    sample.add_features(Narrow(request.features[index]));
   sample.set_value(OwnValue(*snapshot_, request));
-  sample.set_surface(request.surface());
+  sample.set_surface(std::string(request.surface));
   if (!study.supplied_gain().empty()) {
     const ByScorer steps = StepsTo(catalog(), study.supplied_gain(), depth);
     sample.mutable_supplied_steps()->Add(steps.begin(), steps.begin() + catalog().scorer_count());
@@ -89,36 +92,36 @@ wire::Sample Observer::Describe(const wire::Work& work, int depth) {
   sample.set_step(study.step());
   sample.set_candidate(study.candidate());
   if (sample.holdout_key() != 0 || sample.step() != 0)
-    sample.set_user_bucket(BucketOfUser(request.user_id(), random_));
+    sample.set_user_bucket(BucketOfUser(request.user_id, random_));
   return sample;
 }
 
-std::optional<int> Observer::DepthOf(const wire::Work& work, const v1::Answer& answer) const {
-  return work.layout() == catalog().layout()
-             ? pipeline_->SeenBy(work.study().candidate()).FindDepth(answer.depth())
+std::optional<int> Observer::DepthOf(const frame::Work& work, const frame::Answer& answer) const {
+  return work.bid.layout == catalog().layout()
+             ? pipeline_->SeenBy(work.bid.study->candidate()).FindDepth(answer.depth)
              : std::nullopt;
 }
 
-void Observer::OnAnswer(const wire::Work& work, const v1::Answer& answer) {
-  if (!work.study().measure()) return;
+void Observer::OnAnswer(const frame::Work& work, const frame::Answer& answer) {
+  if (!work.bid.study->measure()) return;
   if (const std::optional<int> depth = DepthOf(work, answer)) AddMeasured(work, *depth, answer);
 }
 
-void Observer::Complete(const wire::Work& work, v1::Answer& answer) {
-  answer.clear_measured();
-  if (!work.request().receipt()) return;
+void Observer::Complete(const frame::Work& work, frame::Answer& answer) {
+  if (answer.tail) answer.tail.Edit().clear_measured();
+  if (!work.request.receipt) return;
   const std::optional<int> depth = DepthOf(work, answer);
   // If the depths have changed under it, it gets one of no layout, which a report will find outdated.
   wire::Sample sample = depth ? Describe(work, *depth) : wire::Sample();
   if (!depth) sample.set_id(random_.Next());
   sample.set_answered_at(clock_);
   receipt_layout_.FromCatalog(sample);
-  answer.set_receipt(MakeReceipt(sample));
+  answer.tail.Edit().set_receipt(MakeReceipt(sample));
 }
 
-void Observer::AddMeasured(const wire::Work& work, int depth, const v1::Answer& answer) {
-  const v1::Measured& measured = answer.measured();
-  const wire::Study& study = work.study();
+void Observer::AddMeasured(const frame::Work& work, int depth, const frame::Answer& answer) {
+  const v1::Measured& measured = answer.tail->measured();
+  const wire::Study& study = *work.bid.study;
   if (measured.item_cost_us_size() != catalog().scorer_count() || !(guidance_.answer_share() > 0)) return;
   wire::Sample sample = Describe(work, depth);
   sample.set_weight(1 / KeptShare(AnswerShare(), sample.explored()));
@@ -131,8 +134,8 @@ void Observer::AddMeasured(const wire::Work& work, int depth, const v1::Answer& 
   if (!pipeline_->learning().judge().empty()) {
     if (measured.has_verdict()) sample.set_quality(measured.verdict());
     sample.set_judge_key(JudgeKey(pipeline_->learning()));
-  } else if (answer.has_quality() && !work.request().receipt()) {
-    sample.set_quality(answer.quality());
+  } else if (answer.quality && !work.request.receipt) {
+    sample.set_quality(*answer.quality);
     if (measured.has_baseline_quality()) sample.set_baseline_quality(measured.baseline_quality());
   }
   outbox_.Add(sample);

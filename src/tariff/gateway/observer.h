@@ -9,7 +9,7 @@ namespace tariff {
 
 // The request's value times its surface's weight. Learning goes by this, so a product's weight moves no
 // model.
-float OwnValue(const Snapshot& snapshot, const v1::RankRequest& request);
+float OwnValue(const Snapshot& snapshot, const frame::Request& request);
 // That in the fleet's currency.
 float WeightedValue(const Pipeline& pipeline, float own_value);
 
@@ -28,14 +28,14 @@ class Observer {
   wire::Observations& counts() { return outbox_.pending(); }
 
   // Counts a request, and its estimate of the `offered` depths towards the fleet's mean.
-  void Count(const wire::Work& work, DepthSet offered);
+  void Count(const frame::Work& work, DepthSet offered);
   // Whether the answer is to be measured. A `rare` one, whose depth is not the market's, is more likely to
   // be.
   bool Draw(bool rare);
   // Samples what the host measured.
-  void OnAnswer(const wire::Work& work, const v1::Answer& answer);
+  void OnAnswer(const frame::Work& work, const frame::Answer& answer);
   // Takes that out, and adds the receipt if one was asked for.
-  void Complete(const wire::Work& work, v1::Answer& answer);
+  void Complete(const frame::Work& work, frame::Answer& answer);
   // Takes a receipt with its reported quality, or says why not.
   absl::Status Report(wire::Sample& sample);
 
@@ -49,9 +49,9 @@ class Observer {
  private:
   const Catalog& catalog() const { return pipeline_->catalog(); }
   float AnswerShare() const { return std::min(guidance_.answer_share(), affordable_); }
-  std::optional<int> DepthOf(const wire::Work& work, const v1::Answer& answer) const;
-  wire::Sample Describe(const wire::Work& work, int depth);
-  void AddMeasured(const wire::Work& work, int depth, const v1::Answer& answer);
+  std::optional<int> DepthOf(const frame::Work& work, const frame::Answer& answer) const;
+  wire::Sample Describe(const frame::Work& work, int depth);
+  void AddMeasured(const frame::Work& work, int depth, const frame::Answer& answer);
   void AddMeanGains(Time now);
   // Requests a second, since the last call.
   double TakeRate(Time now);

@@ -40,9 +40,7 @@ bool Reports::ReadSlice(Time now, Report& report) {
   reported.set_accepted(reported.accepted() + read.accepted());
   reported.set_rejected(reported.rejected() + read.rejected());
   if (!unread.empty()) return false;
-  wire::Message message;
-  *message.mutable_response()->mutable_reported() = std::move(reported);
-  streams_.Respond(now, report.caller, true, std::move(message));
+  streams_.Respond(now, report.caller, std::move(reported));
   return true;
 }
 

@@ -52,19 +52,20 @@ bool ShedShare::Throttle::Add(Time now, const Verdict& verdict) {
   return sent_ != before;
 }
 
-ShedShare::Outcome ShedShare::Add(Time now, const v1::RankRequest& request, const Verdict& verdict,
+ShedShare::Outcome ShedShare::Add(Time now, const frame::Request& request, const Verdict& verdict,
                                   bool by_kind) {
   Throttle* throttle = &all_;
   by_kind_ = by_kind;
   if (by_kind) {
     auto kind = std::ranges::find_if(kinds_, [&](const Kind& one) {
-      return one.product == request.product() && one.surface == request.surface();
+      return one.product == request.product && one.surface == request.surface;
     });
-    if (kind == kinds_.end() && verdict.room < 0 && request.surface().size() <= kMaxSurfaceBytes) {
+    if (kind == kinds_.end() && verdict.room < 0 && request.surface.size() <= kMaxSurfaceBytes) {
       std::erase_if(kinds_, [&](const Kind& one) { return one.throttle.Idle(now); });
-      kind = kinds_.size() < kMostKinds
-                 ? kinds_.insert(kinds_.end(), {request.product(), request.surface(), {}})
-                 : kinds_.end();
+      kind =
+          kinds_.size() < kMostKinds
+              ? kinds_.insert(kinds_.end(), {std::string(request.product), std::string(request.surface), {}})
+              : kinds_.end();
     }
     if (kind == kinds_.end()) {
       other_at_ = now;

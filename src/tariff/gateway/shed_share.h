@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tariff/economy/units.h"
+#include "tariff/frame/types.h"
 #include "tariff/v1/ranking.pb.h"
 
 namespace tariff {
@@ -36,7 +37,7 @@ class ShedShare {
   };
 
   // `by_kind` is whether each product and surface needs a share of its own.
-  Outcome Add(Time now, const v1::RankRequest& request, const Verdict& verdict, bool by_kind);
+  Outcome Add(Time now, const frame::Request& request, const Verdict& verdict, bool by_kind);
   // It is above 0, so that the caller knows of the queues. With several kinds, it is their least.
   float Of(Time now) const;
   // Nothing unless the last request was added by its kind.

@@ -73,9 +73,9 @@ ArmSums* Split::SumsOf(uint32_t step) {
   return pipeline_->staged() && current ? &sums_[step] : nullptr;
 }
 
-void Split::AddWorth(const Ticket& ticket, const wire::Work& work, int depth, Duration lane_time,
+void Split::AddWorth(const Ticket& ticket, const frame::Work& work, int depth, Duration lane_time,
                      ArmSums& sums) const {
-  const auto& gains = work.study().common_gain();
+  const auto& gains = work.bid.study->common_gain();
   if (gains.size() != pipeline_->catalog().depth_count()) return;
   const float worth = ticket.value * gains[depth];
   const float paid = pipeline_->weight() > 0 ? price_ * Millis(lane_time) / pipeline_->weight() : 0;
@@ -85,29 +85,29 @@ void Split::AddWorth(const Ticket& ticket, const wire::Work& work, int depth, Du
       .Add(ticket.bucket, ticket.value * MostGain(pipeline_->catalog(), shared_depths_, gains));
 }
 
-void Split::OnResponse(const Ticket& ticket, const wire::Work& work, const v1::RankResponse& response,
+void Split::OnResponse(const Ticket& ticket, const frame::Work& work, const frame::Outcome& outcome,
                        Taken taken) {
   ArmSums* sums = SumsOf(ticket.step);
   if (sums == nullptr) return;
   const auto add = [&](ArmSums::Measure measure, double amount) {
     sums->Of(ticket.candidate, measure).Add(ticket.bucket, amount);
   };
-  add(ArmSums::kRefusals, response.has_answer() ? 0 : 1);
-  add(ArmSums::kErrors, response.has_error() ? 1 : 0);
-  if (!response.has_answer()) return AddWorth(ticket, work, kBaseline, {}, *sums);
+  add(ArmSums::kRefusals, outcome.answer ? 0 : 1);
+  add(ArmSums::kErrors, outcome.error ? 1 : 0);
+  if (!outcome.answer) return AddWorth(ticket, work, kBaseline, {}, *sums);
 
-  const v1::Answer& answer = response.answer();
+  const frame::Answer& answer = *outcome.answer;
   if (!ticket.candidate) {
     priced_ = std::min(priced_ + 1, kPriceMemory);
-    price_ += (answer.price() - price_) / priced_;
+    price_ += (answer.price.amount - price_) / priced_;
   }
-  const int depth = pipeline_->SeenBy(ticket.candidate).FindDepth(answer.depth()).value_or(kBaseline);
+  const int depth = pipeline_->SeenBy(ticket.candidate).FindDepth(answer.depth).value_or(kBaseline);
   AddWorth(ticket, work, depth, taken.lane_time, *sums);
   add(ArmSums::kLatency, Millis(taken.time));
   if (taken.lane_time > Duration::zero()) add(ArmSums::kCost, Millis(taken.lane_time));
-  if (answer.has_quality() && !work.request().receipt() && std::abs(answer.quality()) <= kMaxQuality) {
+  if (answer.quality && !work.request.receipt && std::abs(*answer.quality) <= kMaxQuality) {
     outcomes_.Add({random_.Next(), ticket.step, ticket.candidate, ticket.bucket, ticket.value,
-                   answer.quality(), work.study().supplied_baseline()});
+                   *answer.quality, work.bid.study->supplied_baseline()});
   }
   if (const Arm& tried = pipeline_->arm(true); tried.on_trial)
     add(ArmSums::kServed, depth == tried.fixed_depth ? 1 : 0);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "tariff/economy/pipeline.h"
+#include "tariff/frame/types.h"
 #include "tariff/gateway/outcome_sieve.h"
 #include "tariff/stage/arm_sums.h"
 #include "tariff/stage/user_sampler.h"
@@ -44,8 +45,7 @@ class Split {
   Ticket Enrol(uint64_t user, float value, bool copy);
 
   // `work` is empty or incomplete if the request ended before it had an estimate.
-  void OnResponse(const Ticket& ticket, const wire::Work& work, const v1::RankResponse& response,
-                  Taken taken);
+  void OnResponse(const Ticket& ticket, const frame::Work& work, const frame::Outcome& outcome, Taken taken);
   // A receipt that has passed CheckSample.
   void OnOutcome(const wire::Sample& sample);
 
@@ -54,7 +54,7 @@ class Split {
 
  private:
   const wire::Rollout& rollout() const { return pipeline_->table().rollout(); }
-  void AddWorth(const Ticket& ticket, const wire::Work& work, int depth, Duration lane_time,
+  void AddWorth(const Ticket& ticket, const frame::Work& work, int depth, Duration lane_time,
                 ArmSums& sums) const;
   // Null unless that is a step of the rollout under way.
   ArmSums* SumsOf(uint32_t step);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <string>
+#include <string_view>
+#include <utility>
 
 #include "absl/container/node_hash_map.h"
 #include "tariff/mesh/value_ranks.h"
@@ -22,19 +24,20 @@ class Standings {
     for (const auto& [name, share] : shares) tenants_[name].share = static_cast<float>(share);
   }
 
-  // The name of the share that such a request counts against, or nothing.
-  std::string TenantOf(const std::string& caller, const std::string& product,
-                       const std::string& surface) const {
-    if (tenants_.empty()) return "";
-    if (std::string name = "caller/" + caller; tenants_.contains(name)) return name;
-    if (std::string name = "product/" + product; tenants_.contains(name)) return name;
-    std::string name = "surface/" + surface;
-    return tenants_.contains(name) ? name : "";
+  // The name of the share that such a request counts against, or nothing. It holds until the next Adopt.
+  std::string_view TenantOf(std::string_view caller, std::string_view product, std::string_view surface) {
+    if (tenants_.empty()) return {};
+    for (const auto& [kind, name] :
+         {std::pair("caller/", caller), {"product/", product}, {"surface/", surface}}) {
+      if (const auto found = tenants_.find(name_.assign(kind).append(name)); found != tenants_.end())
+        return found->first;
+    }
+    return {};
   }
 
   // Notes a request. Returns its rank from 0 to 1, if that is `wanted`, and else 1.
-  float Add(const std::string& tenant, float value, bool wanted) {
-    Tenant& own = tenant.empty() ? rest_ : tenants_.at(tenant);
+  float Add(std::string_view tenant, float value, bool wanted) {
+    Tenant& own = tenant.empty() ? rest_ : tenants_.at(name_.assign(tenant));
     own.ranks.Add(value);
     const auto passed = static_cast<float>(++requests_ - own.sent_at);
     own.sent_at = requests_;
@@ -61,6 +64,8 @@ class Standings {
   Tenant rest_;
   ValueRanks all_;
   uint64_t requests_ = 0;
+  // For lookups, so that they allocate nothing.
+  std::string name_;
 };
 
 }  // namespace tariff

@@ -65,42 +65,40 @@ Streams::Stream& Streams::Open(LinkId link, bool wants_pulses) {
   return *stream;
 }
 
-Streams::Wait Streams::Waited(Time now, Stream& stream, const wire::Message& message) {
-  const v1::RankRequest& request = message.call();
-  if (request.has_sent_us() && !stream.timing) stream.timing = std::make_unique<Timing>();
+Streams::Wait Streams::Waited(Time now, Stream& stream, const frame::Call& call) {
+  if (call.stamped && !stream.timing) stream.timing = std::make_unique<Timing>();
   // A stamp shows only what a message has waited beyond the quickest, and the first is the quickest so far.
   const Duration stamped =
-      request.has_sent_us() ? stream.timing->clock.Observe(now, request.sent_us()) : Duration{};
-  const Duration whole = std::max(stamped, Duration(message.waited_us()));
-  const Duration here = message.has_unread_us() ? std::min(whole, Duration(message.unread_us())) : whole;
-  if (request.has_sent_us() && !stream.timing->clock.backlog()) {
+      call.stamped ? stream.timing->clock.Observe(now, Stamp(call.attempt.sent_at)) : Duration{};
+  const Duration whole = std::max(stamped, call.waited);
+  const Duration here = call.unread ? std::min(whole, *call.unread) : whole;
+  if (call.stamped && !stream.timing->clock.backlog()) {
     input_lag_.Add(now, here);
     stream.timing->link_lag.Add(now, whole - here);
   }
   return {whole, here};
 }
 
-void Streams::OnPing(Time now, LinkId link, const wire::Message& ping, v1::Pulse pulse) {
+void Streams::OnPing(Time now, LinkId link, const frame::Call& ping, v1::Pulse pulse) {
   Stream& stream = Open(link, true);
   Waited(now, stream, ping);
-  stream.shortest_timeout = Duration(ping.call().time_left_us());
-  Pulse(now, stream, ping.call().tag(), std::move(pulse));
+  stream.shortest_timeout = ping.attempt.time_left;
+  Pulse(now, stream, ping.attempt.id, std::move(pulse));
 }
 
-Streams::Wait Streams::OnRequest(Time now, LinkId link, const wire::Message& message) {
-  const v1::RankRequest& request = message.call();
-  Stream& stream = Open(link, request.provisional());
+Streams::Wait Streams::OnRequest(Time now, LinkId link, const frame::Call& call) {
+  Stream& stream = Open(link, call.provisional);
   ++stream.received;
-  const Wait waited = Waited(now, stream, message);
+  const Wait waited = Waited(now, stream, call);
   if (stream.place && stream.told != announcements_) Pulse(now, stream, 0);
-  if (request.provisional()) {
+  if (call.provisional) {
     stream.pulser.Owe(now - waited.whole);
     pulse_at_ = std::min(pulse_at_, stream.pulser.PulseAt(rhythm_));
   }
   return waited;
 }
 
-float Streams::OnJudged(Time now, LinkId link, const v1::RankRequest& request,
+float Streams::OnJudged(Time now, LinkId link, const frame::Request& request,
                         const ShedShare::Verdict& verdict) {
   Stream& stream = Open(link, false);
   const ShedShare::Outcome outcome = stream.shed_share.Add(now, request, verdict, weighted_);
@@ -139,17 +137,35 @@ void Streams::Prepare(std::span<const LinkId> links) const {
   network_.Prepare(links);
 }
 
-void Streams::Respond(Time now, const Addressee& to, bool first, wire::Message&& message) {
+Streams::Stream* Streams::OnResponse(Time now, const Addressee& to, bool first) {
   const auto found = streams_.find(to.stream);
-  if (found == streams_.end()) return;
+  if (found == streams_.end()) return nullptr;
   Stream& stream = *found->second;
   if (to.provisional && first) stream.pulser.Paid();
   stream.pulser.Spoke(now);
+  return &stream;
+}
+
+void Streams::Respond(Time now, const Addressee& to, bool first, frame::Response& response) {
+  Stream* stream = OnResponse(now, to, first);
+  if (stream == nullptr) return;
+  if (!response.provisional) stream->calls->Remove(to.tag, to.call);
+  response.request_id = to.request_id;
+  response.tag = to.tag;
+  response.received = stream->received;
+  if (to.provisional) response.sent_at = now;
+  network_.SendFrame(to.stream, &response);
+}
+
+void Streams::Respond(Time now, const Addressee& to, v1::Reported&& reported) {
+  const Stream* stream = OnResponse(now, to, /*first=*/true);
+  if (stream == nullptr) return;
+  wire::Message message;
   v1::RankResponse& response = *message.mutable_response();
-  if (!response.provisional() && to.call != 0) stream.calls->Remove(to.tag, to.call);
+  *response.mutable_reported() = std::move(reported);
   response.set_request_id(to.request_id);
   response.set_tag(to.tag);
-  response.set_received(stream.received);
+  response.set_received(stream->received);
   if (to.provisional) response.set_sent_us(Stamp(now));
   network_.Send(to.stream, std::move(message));
 }

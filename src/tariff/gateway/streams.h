@@ -59,25 +59,26 @@ class Streams {
   const News& news() const { return told_; }
 
   // Replies with `pulse` and the news.
-  void OnPing(Time now, LinkId link, const wire::Message& ping, v1::Pulse pulse);
-  Wait OnRequest(Time now, LinkId link, const wire::Message& message);
+  void OnPing(Time now, LinkId link, const frame::Call& ping, v1::Pulse pulse);
+  Wait OnRequest(Time now, LinkId link, const frame::Call& call);
   // The least time that the link's caller gives a request, as its pings state, or zero.
   Duration ShortestTimeout(LinkId link) { return Open(link, false).shortest_timeout; }
   // For each request while the gateway sheds. Returns the share of such requests that its caller is to send.
-  float OnJudged(Time now, LinkId link, const v1::RankRequest& request, const ShedShare::Verdict& verdict);
+  float OnJudged(Time now, LinkId link, const frame::Request& request, const ShedShare::Verdict& verdict);
   // Notes a call that a cancel with its tag would mean. It is among `open` until its final response.
   void OnOpen(const Addressee& caller, const OpenRequests& open);
   std::vector<uint64_t> CallsOf(LinkId link, uint64_t tag);
   // Returns its open calls.
   std::vector<uint64_t> OnGone(LinkId link);
 
-  std::optional<Charge> ChargeFor(LinkId link, const v1::Answer& held) {
+  std::optional<Charge> ChargeFor(LinkId link, const frame::Answer& held) {
     return ChargeForAnswer(network_, link, held);
   }
   // A hint, for the processor's cache: these are about to be responded to.
   void Prepare(std::span<const LinkId> links) const;
   // `first` is whether the request has had no response before.
-  void Respond(Time now, const Addressee& to, bool first, wire::Message&& message);
+  void Respond(Time now, const Addressee& to, bool first, frame::Response& response);
+  void Respond(Time now, const Addressee& to, v1::Reported&& reported);
   // For a caller that takes pulses. If the gateway is `struggling`, that had better try another one too.
   void TellCasualties(Time now, const Addressee& to, uint32_t casualties, bool struggling);
 
@@ -108,7 +109,9 @@ class Streams {
   };
 
   Stream& Open(LinkId link, bool wants_pulses);
-  Wait Waited(Time now, Stream& stream, const wire::Message& message);
+  Wait Waited(Time now, Stream& stream, const frame::Call& call);
+  // Null if the stream has gone.
+  Stream* OnResponse(Time now, const Addressee& to, bool first);
   void TellAll(Time now);
   void TellSome(Time now);
   void Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse = {}, uint32_t casualties = 0);

@@ -26,12 +26,12 @@ void Tally::OnCallersRefusals(const v1::OwnRefusals& refusals) {
   }
 }
 
-void Tally::Account::Add(const v1::RankResponse& response, Duration took, Duration deadline) {
-  if (response.has_error()) {
+void Tally::Account::Add(const frame::Outcome& outcome, Duration took, Duration deadline) {
+  if (outcome.error) {
     ++totals.errors;
     return;
   }
-  if (!response.has_answer()) return totals.AddRefusals(response.refusal().reason(), 1);
+  if (outcome.refusal) return totals.AddRefusals(outcome.refusal->reason, 1);
   ++totals.answers;
   const auto buckets = static_cast<int64_t>(latency.size());
   ++latency[std::clamp<int64_t>(took * buckets / deadline, 0, buckets - 1)];
@@ -70,13 +70,12 @@ void Tally::OnFallback(ProductId product) {
   if (Product* own = products_.Find(product)) ++own->account.totals.fallbacks;
 }
 
-void Tally::OnResponse(ProductId product, const v1::RankResponse& response, Duration took,
-                       Duration deadline) {
-  all_.Add(response, took, deadline);
+void Tally::OnResponse(ProductId product, const frame::Outcome& outcome, Duration took, Duration deadline) {
+  all_.Add(outcome, took, deadline);
   Product* own = products_.Find(product);
   if (own == nullptr) return;
-  own->account.Add(response, took, own->deadline);
-  if (response.has_answer()) own->latencies.Add(took);
+  own->account.Add(outcome, took, own->deadline);
+  if (outcome.answer) own->latencies.Add(took);
 }
 
 void Tally::Flush(Time now, const Snapshot& snapshot, ModelOf model_of, wire::GatewayReport& report) {

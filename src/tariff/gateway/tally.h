@@ -23,7 +23,7 @@ class Tally {
   void OnRouted(int region) { ++routed_.at(region); }
   void OnFallback(ProductId product);
   // `deadline` is the fleet's.
-  void OnResponse(ProductId product, const v1::RankResponse& response, Duration took, Duration deadline);
+  void OnResponse(ProductId product, const frame::Outcome& outcome, Duration took, Duration deadline);
   void OnRefusals(v1::Refusal::Reason reason, uint64_t count) { all_.totals.AddRefusals(reason, count); }
   void OnCallersRefusals(const v1::OwnRefusals& refusals);
 
@@ -42,7 +42,7 @@ class Tally {
     std::array<uint64_t, v1::Refusal::Reason_ARRAYSIZE> by_reason{};
   };
   struct Account {
-    void Add(const v1::RankResponse& response, Duration took, Duration deadline);
+    void Add(const frame::Outcome& outcome, Duration took, Duration deadline);
     // Into a `GatewayReport` or a `ProductTraffic`.
     template <class Report>
     void Flush(Report& report);

@@ -23,9 +23,10 @@ void WarmProducts::Expire(Time now) {
   absl::erase_if(products_, [&](const auto& entry) { return now > entry.second.named_at + kLapse; });
 }
 
-WarmProducts::Key WarmProducts::KeyOf(const v1::RankRequest& request, ProductId product) {
+WarmProducts::Key WarmProducts::KeyOf(const frame::Request& request, ProductId product) {
   const auto found = products_.find(product);
-  const uint64_t hash = found != products_.end() ? AffinityOf(request, product) : 0;
+  const uint64_t hash =
+      found != products_.end() ? AffinityOf(request.affinity_key, request.user_id, product) : 0;
   if (hash == 0) return {};
   Product& known = found->second;
   if (++known.total == kMeanCount * kCounters) {

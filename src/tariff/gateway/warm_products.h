@@ -5,6 +5,7 @@
 
 #include "absl/container/node_hash_map.h"
 #include "tariff/economy/pipeline.h"
+#include "tariff/frame/types.h"
 #include "tariff/wire/link.pb.h"
 
 namespace tariff {
@@ -29,7 +30,7 @@ class WarmProducts {
   bool any() const { return !products_.empty(); }
 
   // Counts the request.
-  Key KeyOf(const v1::RankRequest& request, ProductId product);
+  Key KeyOf(const frame::Request& request, ProductId product);
 
  private:
   static constexpr size_t kCounters = 2048;

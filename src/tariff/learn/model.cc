@@ -112,6 +112,15 @@ void AddConstants(std::span<const float> constants, wire::Function& function) {
 
 int LastScorer(const Depth& depth) { return depth.stages.back().scorer; }
 
+// Lets RawInput read a request as it reads a sample.
+struct AsSubject {
+  std::string_view surface() const { return request.surface; }
+  size_t features_size() const { return request.features.size(); }
+  double features(int index) const { return request.features[index]; }
+
+  const frame::Request& request;
+};
+
 }  // namespace
 
 absl::Status CheckModel(const wire::Model& model) {
@@ -207,12 +216,12 @@ LearnedModel::LearnedModel(const wire::Model& model, const Catalog& catalog) {
   }
 }
 
-void LearnedModel::Apply(const Catalog& catalog, const v1::RankRequest& request, float value, bool supplied,
+void LearnedModel::Apply(const Catalog& catalog, const frame::Request& request, float value, bool supplied,
                          std::span<float> gains, std::span<float> item_cost_us) const {
   const Head& head = heads_[supplied];
   if (head.cost) {
     ByScorer logs;
-    head.cost->Evaluate(request, value, logs);
+    head.cost->Evaluate(AsSubject{request}, value, logs);
     for (size_t scorer = 0; scorer < item_cost_us.size(); ++scorer) {
       const float ratio = std::exp(std::clamp(logs[scorer], -kMostLogCostRatio, kMostLogCostRatio));
       item_cost_us[scorer] = std::clamp(item_cost_us[scorer] * ratio, kMinItemCostUs, kMaxItemCostUs);
@@ -225,7 +234,7 @@ void LearnedModel::Apply(const Catalog& catalog, const v1::RankRequest& request,
     scaled[index] =
         scaled[depth.parent] + head.ratios[LastScorer(depth)] * (gains[index] - gains[depth.parent]);
   }
-  head.gain->Evaluate(request, value, gains);
+  head.gain->Evaluate(AsSubject{request}, value, gains);
   for (size_t depth = 0; depth < gains.size(); ++depth) gains[depth] += scaled[depth];
 }
 

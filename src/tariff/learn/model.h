@@ -7,8 +7,8 @@
 
 #include "absl/status/status.h"
 #include "tariff/economy/catalog.h"
+#include "tariff/frame/types.h"
 #include "tariff/learn/terms.h"
-#include "tariff/v1/ranking.pb.h"
 
 namespace tariff {
 
@@ -42,7 +42,7 @@ class LearnedModel {
 
   bool HasGains(bool supplied) const { return heads_[supplied].gain.has_value(); }
   // Corrects a `supplied` estimate, or replaces a blind one's gains. `catalog` is the constructor's.
-  void Apply(const Catalog& catalog, const v1::RankRequest& request, float value, bool supplied,
+  void Apply(const Catalog& catalog, const frame::Request& request, float value, bool supplied,
              std::span<float> gains, std::span<float> item_cost_us) const;
 
   // What it expects the sample's depth to gain. Without a model, that is the supplied or the stated gain.

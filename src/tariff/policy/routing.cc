@@ -107,23 +107,23 @@ class ShareRouter final : public RegionRouter {
     if (exports_) recalls_ = Recalls(*snapshot_, home_, turnouts);
   }
 
-  int Route(Time now, wire::Work& work, RegionSet usable, RegionSet lost) override {
-    const PipelinePtr& pipeline = snapshot_->pipelines().WithLayout(work.layout());
+  int Route(Time now, frame::Work& work, RegionSet usable, RegionSet lost) override {
+    const PipelinePtr& pipeline = snapshot_->pipelines().WithLayout(work.bid.layout);
     if (!pipeline) return Nearest(usable);
-    work.set_segment(SegmentOf(pipeline->catalog(), work, pipeline->deadline()));
+    work.entry.segment = SegmentOf(pipeline->catalog(), work.bid, work.entry.time_left, pipeline->deadline());
     const wire::Routes& routes = snapshot_->plan().regions(home_).routes();
     const RegionSet surprises = lost & ~planned_lost_;
     surge_.Count(now, surprises != 0);
 
     // A key draws the same numbers at every gateway.
-    Random of_key(work.affinity());
-    Random& random = work.affinity() != 0 ? of_key : random_;
+    Random of_key(work.entry.affinity);
+    Random& random = work.entry.affinity != 0 ? of_key : random_;
     int region = Planned(now, *pipeline, work, routes);
     if (In(lost, region)) return Displace(routes, region, usable, random);
     if (surprises != 0 && random.Uniform() < surge_.share()) {
       return Displace(routes, std::countr_zero(surprises), usable, random);
     }
-    work.set_turnout(region == home_);
+    work.entry.turnout = region == home_;
     region = Recalled(region, random);
     return In(usable, region) ? region : Nearest(usable);
   }
@@ -135,15 +135,16 @@ class ShareRouter final : public RegionRouter {
     const wire::ProductRoutes* routes = nullptr;
   };
 
-  int Planned(Time now, const Pipeline& pipeline, const wire::Work& work, const wire::Routes& of_region) {
+  int Planned(Time now, const Pipeline& pipeline, const frame::Work& work, const wire::Routes& of_region) {
     Product& product = *products_.Find(pipeline.product());
     const wire::ProductRoutes& routes = *product.routes;
     uint32_t segment = product.revaluation.AsPlanned(
-        now, work.segment(), home_ < routes.mean_levels_size() ? routes.mean_levels(home_) : 0);
+        now, work.entry.segment, home_ < routes.mean_levels_size() ? routes.mean_levels(home_) : 0);
     if (routes.coarse()) segment = Coarsened(pipeline.catalog(), segment);
     const auto pick = [&](auto shares) {
       if (shares.empty()) return home_;
-      const double point = work.affinity() != 0 ? Random::ToUnit(work.affinity()) : product.picks.Next();
+      const double point =
+          work.entry.affinity != 0 ? Random::ToUnit(work.entry.affinity) : product.picks.Next();
       return Pick(shares, ~RegionSet{0}, point).value_or(home_);
     };
     const std::span<const uint32_t> shares = SharesOf(routes, DemandKey::Of(home_, segment));

@@ -4,9 +4,9 @@
 #include <memory>
 #include <span>
 
+#include "tariff/frame/types.h"
 #include "tariff/policy/recall.h"
 #include "tariff/policy/snapshot.h"
-#include "tariff/wire/link.pb.h"
 
 namespace tariff {
 
@@ -27,7 +27,7 @@ class RegionRouter {
   // Returns a member of `usable`, which is not empty, and sets the work's segment and turnout. `lost` holds
   // the regions where no matcher serves; the others outside `usable` are too far for this request, or lack
   // its product. The work's layout says which that is.
-  virtual int Route(Time now, wire::Work& work, RegionSet usable, RegionSet lost) = 0;
+  virtual int Route(Time now, frame::Work& work, RegionSet usable, RegionSet lost) = 0;
 };
 
 // Follows the plan's shares, and never a price. While a region is lost and the plan does not know, the

@@ -123,6 +123,29 @@ void Catalog::CountWork() {
     for (const Stage& stage : std::span(own.in2, baseline.end()))
       ++calls_[stage.scorer * depths_.size() + depth];
   }
+  GrowStageTree();
+}
+
+void Catalog::GrowStageTree() {
+  stage_tree_.clear();
+  std::vector<int16_t> reached(depths_.size(), StageNode::kRoot);
+  auto next_number = static_cast<int16_t>(depth_count());
+  for (int16_t place = 0; place < kMaxStages; ++place) {
+    const auto first = std::ssize(stage_tree_);
+    for (int depth = 0; depth < depth_count(); ++depth) {
+      if (std::ssize(depths_[depth].stages) == place + 1)
+        stage_tree_.push_back({depths_[depth].stages[place], place, static_cast<int16_t>(depth), reached[depth]});
+    }
+    for (int depth = 0; depth < depth_count(); ++depth) {
+      if (std::ssize(depths_[depth].stages) <= place + 1) continue;
+      const Stage stage = depths_[depth].stages[place];
+      auto node = std::find_if(stage_tree_.begin() + first, stage_tree_.end(), [&](const StageNode& known) {
+        return known.parent == reached[depth] && known.stage == stage;
+      });
+      if (node == stage_tree_.end()) node = stage_tree_.insert(node, {stage, place, next_number++, reached[depth]});
+      reached[depth] = node->number;
+    }
+  }
 }
 
 void Catalog::LinkParents() {

@@ -51,6 +51,19 @@ struct Depth {
   float blind_gain = 0;
 };
 
+// A stage in the tree of all depths' stages. Depths that begin alike share those nodes.
+struct StageNode {
+  static constexpr int kRoot = kMaxDepths * kMaxStages;
+  static constexpr int kCount = kRoot + 1;
+
+  Stage stage;
+  // How many stages come before it.
+  int16_t place = 0;
+  // A depth's last stage has the depth's number.
+  int16_t number = 0;
+  int16_t parent = kRoot;
+};
+
 // The scorers and depths of one product, numbered for the request path.
 class Catalog {
  public:
@@ -79,6 +92,8 @@ class Catalog {
   bool states_quality() const { return states_quality_; }
   // Every depth, each after its parent.
   const std::vector<int>& parents_first() const { return parents_first_; }
+  // In the order of their places.
+  std::span<const StageNode> stage_tree() const { return stage_tree_; }
 
   // A copy in which each depth has the name, the stated gain and the state of the one with the same stages in
   // `other`. One that `other` lacks has no name, and is not enabled.
@@ -98,6 +113,7 @@ class Catalog {
 
  private:
   void CountWork();
+  void GrowStageTree();
   void LinkParents();
   void SetBlindGains(const wire::Policy::Product& product);
 
@@ -106,6 +122,7 @@ class Catalog {
   std::vector<Depth> depths_;
   std::vector<DepthSet> using_;
   std::vector<int> parents_first_;
+  std::vector<StageNode> stage_tree_;
   // [scorer][depth]
   std::vector<float> items_;
   std::vector<float> calls_;

@@ -18,6 +18,7 @@ constexpr float kBusyRequests = 2;
 constexpr size_t kMaxJobs = 4096;
 
 float Faded(float baseline_load, Duration idle) {
+  if (idle == Duration::zero()) return baseline_load;
   return baseline_load * std::exp(-static_cast<float>(Seconds(idle)) / kBaselineMemorySeconds);
 }
 
@@ -28,29 +29,28 @@ void MoveOn(const Job& next, Time& by, Compute& room) {
 }
 
 // Of the jobs that have their baselines: the one whose further work is worth least for its cost. May be null.
-std::shared_ptr<Job> LeastWorthDepth(std::span<const std::shared_ptr<Job>> jobs) {
-  const std::shared_ptr<Job>* least = nullptr;
-  for (const std::shared_ptr<Job>& job : jobs) {
+Job* LeastWorthDepth(std::span<Job* const> jobs) {
+  Job* least = nullptr;
+  for (Job* job : jobs) {
     // One that has yet to be aimed may want the best depth of all.
     const bool aimed = job->done() || job->Left() > Compute{};
-    if (job->has_baseline() && aimed && (least == nullptr || job->YieldLeft() <= (*least)->YieldLeft()))
-      least = &job;
+    if (job->has_baseline() && aimed && (least == nullptr || job->YieldLeft() <= least->YieldLeft())) least = job;
   }
-  return least != nullptr ? *least : nullptr;
+  return least;
 }
 
 // Of a full queue: the job that gives its place to `newcomer`. Depth goes first, and then the baseline that
 // can wait longest. May be null.
-std::shared_ptr<Job> GivesWay(const JobQueue& jobs, const Job& newcomer) {
-  if (std::shared_ptr<Job> deep = LeastWorthDepth(jobs.all())) return deep;
-  const std::shared_ptr<Job>& last = jobs.all().back();
+Job* GivesWay(const JobQueue& jobs, const Job& newcomer) {
+  if (Job* deep = LeastWorthDepth(jobs.all())) return deep;
+  Job* last = jobs.all().back();
   return last->due() > newcomer.due() ? last : nullptr;
 }
 
 }  // namespace
 
-void Scheduler::NoteBaseline(Time now, Compute cost) {
-  baseline_load_ = Faded(baseline_load_, now - baseline_at_) + cost.amount * 1e-3F / kBaselineMemorySeconds;
+void Scheduler::NoteBaseline(Time now, float load, Compute cost) {
+  baseline_load_ = load + cost.amount * 1e-3F / kBaselineMemorySeconds;
   baseline_at_ = now;
   typical_baseline_ += (cost - typical_baseline_) * 0.1F;
 }
@@ -77,9 +77,9 @@ void Scheduler::Record(Time now, const Job& job, Ledger::Refusal why) {
   if (ledger_ != nullptr) ledger_->OnRefusal(now, why);
 }
 
-void Scheduler::Refuse(Time now, JobPtr job, Ledger::Refusal why) {
-  Record(now, *job, why);
-  Leave(now, {std::move(job), why.reason});
+void Scheduler::Refuse(Time now, Job& job, Ledger::Refusal why) {
+  Record(now, job, why);
+  Leave(now, job, why.reason);
 }
 
 std::optional<Ledger::Refusal> Scheduler::Misfit(Time now, const Job& job, bool may_bounce) {
@@ -111,39 +111,40 @@ void Scheduler::WithdrawFailing(Time now, Job& job) {
     job.Withdraw(failing);
 }
 
-void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool trial) {
-  const JobPtr gives_way = jobs_.size() >= kMaxJobs && !job->resumed() ? GivesWay(jobs_, *job) : nullptr;
+void Scheduler::Admit(Time now, JobPtr owned, bool may_bounce, bool trial) {
+  Job& job = *owned;
+  Job* const gives_way = jobs_.size() >= kMaxJobs && !job.resumed() ? GivesWay(jobs_, job) : nullptr;
   const bool full = !hung_ && jobs_.size() >= kMaxJobs && !gives_way;
-  if (hung_ || full || !ProbePriors(now, *job)) {
+  if (hung_ || full || !ProbePriors(now, job)) {
     // A ranker that hangs may only have stalled, so the request is worth sending again.
     const auto reason = full ? v1::Refusal::TOO_MANY_REQUESTS : v1::Refusal::NO_TIME;
-    Record(now, *job, {.reason = reason});
-    return listener_.OnRefusal(now, *job, reason);
+    Record(now, job, {.reason = reason});
+    return listener_.OnRefusal(now, job, reason);
   }
-  WithdrawFailing(now, *job);
-  if (!knows_places_) job->SplitAtDepths();
-  if (lanes_.batch_items() > 0) job->LimitCalls(lanes_.batch_items(), PaceOf(*job));
-  const Duration longest = std::min(BoundRoom::Most(lanes_.pooled()), job->pipeline().deadline()) / 2;
-  job->UseTrials(now, Compute{Millis(longest)}, paces_.Of(job->costs().key(0)));
+  WithdrawFailing(now, job);
+  if (!knows_places_) job.SplitAtDepths();
+  if (lanes_.batch_items() > 0) job.LimitCalls(lanes_.batch_items(), PaceOf(job));
+  const Duration longest = std::min(BoundRoom::Most(lanes_.pooled()), job.pipeline().deadline()) / 2;
+  job.UseTrials(now, Compute{Millis(longest)}, paces_.Of(job.costs().key(0)));
   MeterStatements(now, job);
-  if (trial) ProbeBaseline(now, *job);
-  ProbeStaleScorers(now, *job);
-  busy_ = Faded(baseline_load_, now - baseline_at_) * Millis(WritePeriod(deadline_)) >
-          kBusyRequests * typical_baseline_.amount;
-  job->Arrive(now, busy_);
-  jobs_.Add(job);
-  if (const std::optional<Ledger::Refusal> why = Misfit(now, *job, may_bounce)) {
-    Refuse(now, std::move(job), *why);
+  if (trial) ProbeBaseline(now, job);
+  ProbeStaleScorers(now, job);
+  const float load = Faded(baseline_load_, now - baseline_at_);
+  busy_ = load * Millis(WritePeriod(deadline_)) > kBusyRequests * typical_baseline_.amount;
+  job.Arrive(now, busy_);
+  jobs_.Add(std::move(owned));
+  if (const std::optional<Ledger::Refusal> why = Misfit(now, job, may_bounce)) {
+    Refuse(now, job, *why);
   } else {
     if (gives_way && !gives_way->has_baseline()) {
-      Refuse(now, gives_way, {.reason = v1::Refusal::TOO_MANY_REQUESTS});
+      Refuse(now, *gives_way, {.reason = v1::Refusal::TOO_MANY_REQUESTS});
     } else if (gives_way) {
       ++totals_.cuts;
       gives_way->Stop(v1::Explanation::PRICE);
-      Leave(now, {gives_way});
+      Leave(now, *gives_way);
     }
-    if (!job->resumed()) NoteBaseline(now, job->BaselineLeft());
-    Extend(now, *job);
+    if (!job.resumed()) NoteBaseline(now, load, job.BaselineLeft());
+    Extend(now, job);
     if (lanes_.batch_items() > 0 && jobs_.size() > kLongQueue && lanes_.AnyIdle()) {
       unplanned_at_ = now;
     } else {
@@ -164,7 +165,7 @@ void Scheduler::HandBackLateBaselines(Time now) {
     MoveOn(job, by, room);
     if (const auto why =
             left > Compute{} ? Shortfall(now, job, by, ahead + left, room, lanes_.Duty(now)) : std::nullopt) {
-      Refuse(now, job.shared_from_this(), *why);
+      Refuse(now, job, *why);
     } else {
       ahead += left;
       ++index;

@@ -26,13 +26,6 @@ constexpr float kMuchBetter = 2;
 constexpr float kLongestCall = 0.25F;
 // Work that takes this much longer than expected is still over when an emulated lane wakes.
 constexpr float kOverrun = 1.1F;
-// In deadlines: an answer is held no nearer to when it is due.
-constexpr float kHeldAnswersLeave = 0.375F;
-// Replies carry the load that a matcher places work by, so a longer one costs share, and saves little more.
-constexpr Duration kLongestWritePeriod = FromMillis(4);
-
-// With less time it came from afar or is a retry, and someone may be about to give up on it.
-bool Young(const Job& job) { return job.baseline_due() - job.arrived() >= job.pipeline().deadline() * 3 / 5; }
 
 int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready& ready) {
   const Compute fixed = work.paces.Fixed(ready.scorer);
@@ -58,8 +51,8 @@ int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready
 
 // Until when the host will have nothing to send for a job whose call `ends` then.
 Time QuietUntil(Time ends, const Job& job) {
-  const Time latest = job.has_baseline() ? job.due() - 2 * Rhythm::For(job.pipeline().deadline()).pulse
-                                         : BaselineMayWaitUntil(job);
+  const WriteTimes& times = job.write_times();
+  const Time latest = job.has_baseline() ? job.due() - 2 * times.pulse : times.baseline_by;
   const Time ready = ends + FromMillis(job.Left().amount * kOverrun);
   return NextWrite(std::max(ends, std::min(AnswerMayWaitUntil(ready, job), latest)), job);
 }
@@ -159,31 +152,6 @@ bool Workload::Open(Job& job) const {
   const absl::Status opened = job.Open();
   if (!opened.ok()) on_failure(job, scorer, opened);
   return opened.ok();
-}
-
-Time BaselineMayWaitUntil(const Job& job) {
-  return job.arrived() + (Young(job) ? Rhythm::For(job.pipeline().deadline()).pulse : Duration::zero());
-}
-
-Duration WritePeriod(Duration deadline) { return std::min(Rhythm::For(deadline).pulse, kLongestWritePeriod); }
-
-Time NextWrite(Time at, const Job& job) {
-  if (!job.host_is_busy() || (!job.answered() && !Young(job))) return at;
-  const Duration period = WritePeriod(job.pipeline().deadline());
-  const Time write(period * ((at.time_since_epoch() + period - Duration(1)) / period));
-  const Time latest = job.answered() ? job.due() - period : BaselineMaySpreadUntil(job);
-  return write <= latest ? write : at;
-}
-
-Time BaselineMaySpreadUntil(const Job& job) { return job.arrived() + (job.due() - job.arrived()) / 2; }
-
-Time AnswerMayWaitUntil(Time ready, const Job& job) {
-  if (!job.hold_after() || ready - job.arrived() < *job.hold_after()) return ready;
-  const Time baseline_by = BaselineMayWaitUntil(job);
-  const Duration deadline = job.pipeline().deadline();
-  // Will it be the request's first answer?
-  const bool first = !job.answered() && (ready <= baseline_by || job.done());
-  return std::max(ready, first ? baseline_by : job.due() - FromMillis(Millis(deadline) * kHeldAnswersLeave));
 }
 
 Time StartCalls(Time now, const Workload& work) {

@@ -34,16 +34,28 @@ Time StartCalls(Time now, const Workload& work);
 // has time to fill.
 Time StartSharedCalls(Time now, const Workload& work);
 
-// Until then a request's baseline need not be sent: its final answer may be ready by then, or another answer
-// whose write it can share.
-Time BaselineMayWaitUntil(const Job& job);
-// Until then it may be cut into more calls than it needs, so that each has room for its worst case.
-Time BaselineMaySpreadUntil(const Job& job);
-// The same for a final answer that is `ready` then, if the matcher lets it wait.
-Time AnswerMayWaitUntil(Time ready, const Job& job);
-// A busy host writes this often.
-Duration WritePeriod(Duration deadline);
+// Until then a request's baseline may be cut into more calls than it needs, so that each has room for its
+// worst case.
+inline Time BaselineMaySpreadUntil(const Job& job) { return job.arrived() + (job.due() - job.arrived()) / 2; }
+
+// Until when a final answer that is `ready` then need not be sent, if the matcher lets it wait.
+inline Time AnswerMayWaitUntil(Time ready, const Job& job) {
+  // In deadlines: an answer is held no nearer to when it is due.
+  constexpr float kHeldAnswersLeave = 0.375F;
+  if (!job.hold_after() || ready - job.arrived() < *job.hold_after()) return ready;
+  const Time baseline_by = job.write_times().baseline_by;
+  const bool first_answer = !job.answered() && (ready <= baseline_by || job.done());
+  return std::max(ready, first_answer ? baseline_by
+                                      : job.due() - FromMillis(Millis(job.pipeline().deadline()) * kHeldAnswersLeave));
+}
+
 // The write for an answer that would go `at` this time, if it can wait.
-Time NextWrite(Time at, const Job& job);
+inline Time NextWrite(Time at, const Job& job) {
+  const Duration period = job.write_times().period;
+  if (period == Duration::zero() || (!job.write_times().young && !job.answered())) return at;
+  const Time write(period * ((at.time_since_epoch() + period - Duration(1)) / period));
+  const Time latest = job.answered() ? job.due() - period : BaselineMaySpreadUntil(job);
+  return write <= latest ? write : at;
+}
 
 }  // namespace tariff

@@ -256,10 +256,6 @@ void Job::AddJudge(const frame::Work& work) {
   steps_.AddDepth(worth(depth) * 2 + std::max(paid, Worth{1e-20F}));
 }
 
-void Job::NoteChange() {
-  if (queued() && !std::exchange(listing_.changed, true)) listing_.tally->changed.push_back(this);
-}
-
 void Job::Refresh() {
   const Compute baseline_was = std::exchange(baseline_left_, has_baseline_ ? Compute{} : CostOf(kBaseline));
   const Compute was = std::exchange(left_, target_ == best_ ? baseline_left_ : CostOf(target_));
@@ -305,11 +301,10 @@ std::optional<Job::Ready> Job::Onward() const {
   return ready && !ready->alone ? ready : std::nullopt;
 }
 
-const Hull& Job::StepsWithin(Compute room) {
-  return steps_.Within(room, allowed_, best_, [this](int depth) -> std::optional<Compute> {
-    const std::optional<Compute> cost = progress_.Remaining(catalog().depths()[depth], costs_.plan());
-    return cost ? std::optional(*cost - baseline_left_) : std::nullopt;
-  });
+void Job::BuildSteps(Steps::Limits limits) {
+  Progress::DepthCosts remaining;
+  progress_.RemainingOfAll(catalog(), costs_.plan(), remaining);
+  steps_.Build(remaining, baseline_left_, allowed_, best_, limits);
 }
 
 bool Job::Aim(const Knapsack::Choice& choice, Price price) {
@@ -317,7 +312,8 @@ bool Job::Aim(const Knapsack::Choice& choice, Price price) {
   aimed_ = true;
   spare_ = choice.spare;
   standing_ = choice.standing;
-  NoteChange();
+  // The queue lists neither of these before the baseline is done.
+  if (has_baseline_) NoteChange();
   const int planned = target_;
   if (choice.steps > 0 || best_ == kBaseline) cleared_ = price;
   target_ = steps_.DepthAfter(choice.steps, best_);

@@ -15,9 +15,13 @@
 #include "tariff/host/lanes.h"
 #include "tariff/host/progress.h"
 #include "tariff/host/steps.h"
+#include "tariff/host/write_times.h"
 #include "tariff/mesh/role.h"
 
 namespace tariff {
+
+class Job;
+using JobPtr = std::shared_ptr<Job>;
 
 // One request on a host: the depth that it aims for, and its ranking. It joins its `RequestCosts` to its
 // `Progress`, which gives its `Steps` and the items that are ready.
@@ -84,9 +88,9 @@ class Job : public std::enable_shared_from_this<Job> {
   // A `busy` host has several requests in each period of writes.
   void Arrive(Time now, bool busy) {
     arrived_ = now;
-    host_is_busy_ = busy;
+    write_times_ = {now, baseline_due(), pipeline_.deadline(), busy};
   }
-  bool host_is_busy() const { return host_is_busy_; }
+  const WriteTimes& write_times() const { return write_times_; }
   Time arrived() const { return arrived_; }
   std::optional<Duration> hold_after() const { return hold_after_; }
   // The hosts that its other copies may have crashed or hung.
@@ -132,8 +136,12 @@ class Job : public std::enable_shared_from_this<Job> {
   Compute Left() const { return left_; }
   // What the rest of that way adds, for its cost.
   Price YieldLeft() const { return (worth(target_) - worth(best_)) / std::max(left_, Compute{1e-6F}); }
-  // The steps beyond the best depth so far, among depths that cost at most `room`.
-  const Hull& StepsWithin(Compute room);
+  // The steps beyond the best depth so far.
+  const Hull& StepsWithin(Steps::Limits limits) {
+    if (fixed_) limits.down_to = {};
+    if (!steps_.HoldsFor(limits)) BuildSteps(limits);
+    return steps_.hull();
+  }
   // Aims for those of them that were chosen. Returns whether that gives up worth that was planned before.
   bool Aim(const Knapsack::Choice& choice, Price price);
   // The lane time that its aim leaves before it is due.
@@ -227,10 +235,13 @@ class Job : public std::enable_shared_from_this<Job> {
     // Null unless it is in a queue.
     Tally* tally = nullptr;
     Rank rank{};
+    // The queue's share of it.
+    JobPtr self{};
     // The lists that it is in.
     bool changed = false;
     bool baseline = false;
     bool optional = false;
+    bool progressed = false;
   };
 
   // Its part in a handoff.
@@ -263,7 +274,10 @@ class Job : public std::enable_shared_from_this<Job> {
   Worth worth(int depth) const { return steps_.worth(depth); }
   // After any change of progress or aim.
   void Refresh();
-  void NoteChange();
+  void NoteChange() {
+    if (queued() && !std::exchange(listing_.changed, true)) listing_.tally->changed.push_back(this);
+  }
+  void BuildSteps(Steps::Limits limits);
   std::optional<Ready> ReadyFor(const Depth& depth, bool optional) const;
   void MeasureQuality(v1::Measured& measured) const;
   void Explain(int reached_depth, v1::Explanation& explanation) const;
@@ -273,6 +287,7 @@ class Job : public std::enable_shared_from_this<Job> {
   Origin origin_;
   Time arrived_;
   Time due_;
+  WriteTimes write_times_;
   std::optional<Duration> hold_after_;
   SnapshotPtr snapshot_;
   const Pipeline& pipeline_;
@@ -295,7 +310,6 @@ class Job : public std::enable_shared_from_this<Job> {
   int fixed_depth_ = kBaseline;
   bool has_baseline_ = false;
   bool aimed_ = false;
-  bool host_is_busy_ = false;
   // The depths that it has reached on its way, and the one of them that is worth most.
   DepthSet completed_ = 0;
   int best_ = kBaseline;

@@ -1,76 +1,90 @@
 #include "tariff/host/job_queue.h"
 
 #include <algorithm>
-#include <iterator>
+#include <functional>
 
 namespace tariff {
 namespace {
 
-// So few are added up afresh, which is quick and carries no rounding over from jobs that have gone.
-constexpr size_t kFewJobs = 32;
+// Jobs mostly join a list at its end, and leave it near its start.
+void Insert(std::vector<Job*>& jobs, Job& job) {
+  if (jobs.empty() || jobs.back()->rank() < job.rank()) return jobs.push_back(&job);
+  jobs.insert(std::ranges::upper_bound(jobs, job.rank(), {}, &Job::rank), &job);
+}
+
+void Erase(std::vector<Job*>& jobs, Job& job) {
+  constexpr size_t kShortList = 32;
+  jobs.erase(jobs.size() <= kShortList ? std::find(jobs.begin(), jobs.end(), &job)
+                                       : std::ranges::lower_bound(jobs, job.rank(), {}, &Job::rank));
+}
 
 }  // namespace
 
 // A lane may still hold one of them.
 JobQueue::~JobQueue() {
-  for (const JobPtr& job : all_) job->listing_ = {};
+  for (Job* job : all_) std::exchange(job->listing_, {});
 }
 
-void JobQueue::Add(const JobPtr& job) {
-  job->listing_ = {.tally = &tally_, .rank = {job->due(), added_++}};
-  all_.insert(std::ranges::upper_bound(all_, job->rank(), {}, &Job::rank), job);
-  tally_.baseline_left += job->BaselineLeft().amount;
-  tally_.left += job->Left().amount;
-  job->NoteChange();
-  Update();
+void JobQueue::Add(JobPtr owned) {
+  Job& job = *owned;
+  job.listing_ = {.tally = &tally_, .rank = {job.due(), added_++}, .self = std::move(owned)};
+  Insert(all_, job);
+  tally_.baseline_left += job.BaselineLeft().amount;
+  tally_.left += job.Left().amount;
+  job.NoteChange();
+  ListChanged();
 }
 
-void JobQueue::Remove(Job& job) {
+JobPtr JobQueue::Remove(Job& job) {
   Update();
   List(job, false, false);
+  if (job.listing_.progressed) std::erase(progressed_, &job);
   tally_.baseline_left -= job.BaselineLeft().amount;
   tally_.left -= job.Left().amount;
   job.listing_.tally = nullptr;
-  all_.erase(std::ranges::lower_bound(all_, job.rank(), {}, &Job::rank));
+  Erase(all_, job);
   // Rounding must not add up for ever.
   if (all_.empty()) tally_.baseline_left = tally_.left = 0;
+  return std::move(job.listing_.self);
 }
 
-void JobQueue::Update() {
+inline void JobQueue::List(Job& job, bool baseline, bool optional) {
+  if (std::exchange(job.listing_.baseline, baseline) != baseline)
+    baseline ? Insert(baselines_, job) : Erase(baselines_, job);
+  const bool listed = std::exchange(job.listing_.optional, optional);
+  if (!listed && !optional) return;
+  const Optional entry{&job, job.rank(), job.Left(), job.spare(), job.standing(), job.MayRun()};
+  if (optional_.empty() || optional_.back().rank < job.rank()) return optional_.push_back(entry);
+  const auto place = std::ranges::lower_bound(optional_, job.rank(), {}, &Optional::rank);
+  if (!optional) {
+    optional_.erase(place);
+  } else if (listed) {
+    *place = entry;
+  } else {
+    optional_.insert(place, entry);
+  }
+}
+
+void JobQueue::ListChanged() {
   for (Job* job : tally_.changed) {
     Job::Listing& listing = job->listing_;
     listing.changed = false;
     const bool new_baseline = listing.baseline && job->has_baseline();
-    if (new_baseline || job->done() || !job->status().ok()) progressed_.push_back(job->shared_from_this());
+    if ((new_baseline || job->done() || !job->status().ok()) && !std::exchange(listing.progressed, true)) {
+      progressed_.push_back(job);
+      progressed_in_order_ = progressed_.size() == 1;
+    }
     List(*job, !job->has_baseline(), job->has_baseline() && job->ready());
   }
   tally_.changed.clear();
 }
 
-Compute JobQueue::Sum(Compute other, Compute (Job::*part)() const, double running) const {
-  if (all_.size() > kFewJobs) return other + Compute{static_cast<float>(std::max(running, 0.0))};
-  for (const JobPtr& job : all_) other += (*job.*part)();
-  return other;
-}
-
-void JobQueue::List(Job& job, bool baseline, bool optional) {
-  if (std::exchange(job.listing_.baseline, baseline) != baseline) {
-    const auto place = std::ranges::lower_bound(baselines_, job.rank(), {}, &Job::rank);
-    baseline ? baselines_.insert(place, &job) : baselines_.erase(place);
-  }
-  const bool listed = std::exchange(job.listing_.optional, optional);
-  if (!listed && !optional) return;
-  const auto place = std::ranges::lower_bound(optional_, job.rank(), {}, &Optional::rank);
-  if (!optional) return static_cast<void>(optional_.erase(place));
-  const Optional entry{&job, job.rank(), job.Left(), job.spare(), job.standing(), job.MayRun()};
-  *(listed ? place : optional_.emplace(place)) = entry;
-}
-
-void JobQueue::TakeProgress(std::vector<JobPtr>& jobs) {
-  Update();
-  std::ranges::sort(progressed_, {}, &Job::rank);
-  std::ranges::move(progressed_, std::back_inserter(jobs));
-  progressed_.clear();
+Job* JobQueue::TakeFirstProgressed() {
+  if (!std::exchange(progressed_in_order_, true)) std::ranges::sort(progressed_, std::greater(), &Job::rank);
+  Job* job = progressed_.back();
+  progressed_.pop_back();
+  job->listing_.progressed = false;
+  return job;
 }
 
 }  // namespace tariff

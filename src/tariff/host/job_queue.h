@@ -12,7 +12,6 @@ namespace tariff {
 // their own changes. The sums are always right, and the lists are right as of the last Update.
 class JobQueue {
  public:
-  using JobPtr = std::shared_ptr<Job>;
   // A job that has its baseline and more items ready, with what the order of work goes by. These are copies,
   // so that a search reads them from one array.
   struct Optional {
@@ -29,36 +28,50 @@ class JobQueue {
   JobQueue& operator=(const JobQueue&) = delete;
   ~JobQueue();
 
-  // Both update the lists.
-  void Add(const JobPtr& job);
-  void Remove(Job& job);
-  void Update();
+  // The queue owns a job from Add to Remove. Both update the lists.
+  void Add(JobPtr job);
+  [[nodiscard]] JobPtr Remove(Job& job);
+  void Update() {
+    if (!tally_.changed.empty()) ListChanged();
+  }
 
   // These three are by deadline.
-  std::span<const JobPtr> all() const { return all_; }
+  std::span<Job* const> all() const { return all_; }
   std::span<Job* const> baselines() const { return baselines_; }
   std::span<const Optional> optional() const { return optional_; }
-  // Adds the jobs that have come to have a baseline, or to be done or failed, since this was last asked.
-  // They come by deadline, and may have left the queue.
-  void TakeProgress(std::vector<JobPtr>& jobs);
+  // The next of the queued jobs that have come to have a baseline, or to be done or failed. Null if none has.
+  Job* TakeProgressed() {
+    Update();
+    return progressed_.empty() ? nullptr : TakeFirstProgressed();
+  }
 
   size_t size() const { return all_.size(); }
   bool empty() const { return all_.empty(); }
   // What all jobs have left, of their baselines or in all, on top of `other` work.
-  Compute BaselineLeft(Compute other = {}) const {
-    return Sum(other, &Job::BaselineLeft, tally_.baseline_left);
-  }
-  Compute Left(Compute other = {}) const { return Sum(other, &Job::Left, tally_.left); }
+  Compute BaselineLeft(Compute other = {}) const { return Sum<&Job::BaselineLeft>(other, tally_.baseline_left); }
+  Compute Left(Compute other = {}) const { return Sum<&Job::Left>(other, tally_.left); }
 
  private:
-  Compute Sum(Compute other, Compute (Job::*part)() const, double running) const;
+  // So few are added up afresh, which is quick and carries no rounding over from jobs that have gone.
+  static constexpr size_t kFewJobs = 32;
+
+  template <Compute (Job::*kPart)() const>
+  Compute Sum(Compute other, double running) const {
+    if (all_.size() > kFewJobs) return other + Compute{static_cast<float>(std::max(running, 0.0))};
+    for (const Job* job : all_) other += (job->*kPart)();
+    return other;
+  }
+  void ListChanged();
   void List(Job& job, bool baseline, bool optional);
+  Job* TakeFirstProgressed();
 
   Job::Tally tally_;
-  std::vector<JobPtr> all_;
+  std::vector<Job*> all_;
   std::vector<Job*> baselines_;
   std::vector<Optional> optional_;
-  std::vector<JobPtr> progressed_;
+  // When they are in order, the earliest deadline comes last.
+  std::vector<Job*> progressed_;
+  bool progressed_in_order_ = true;
   uint64_t added_ = 0;
 };
 

@@ -57,6 +57,8 @@ class Knapsack {
   Compute bought() const { return bought_; }
   // Every bought step's worth per cost is at least this.
   Price cleared() const { return cleared_; }
+  // What one more step would have had to clear.
+  Price margin() const { return margin_; }
   std::span<const Compute> rooms() const { return rooms_; }
   std::span<const Ledger::Step> steps() const { return steps_; }
 
@@ -80,7 +82,7 @@ class Knapsack {
 
   std::vector<Ledger::Step> steps_;
   std::vector<Compute> rooms_;
-  std::vector<bool> fixed_;
+  std::vector<uint8_t> fixed_;
   std::vector<Choice> choices_;
   // A heap of each job's next step.
   std::vector<Bid> bids_;
@@ -88,7 +90,6 @@ class Knapsack {
   std::vector<Range> ranges_;
   Compute bought_;
   Price cleared_;
-  // What one more step would have had to clear.
   Price margin_;
 };
 

@@ -48,6 +48,8 @@ class Ledger {
   // A solution that cut a step bought earlier. Jobs are in deadline order, and the kept steps of jobs 0
   // to j must fit in rooms[j].
   virtual void OnCut(Time now, std::span<const Compute> rooms, std::span<const Step> steps) = 0;
+  // False if OnCut would drop its record, so that the host need not work out every step.
+  virtual bool WantsCut(Time /*now*/) const { return true; }
 };
 
 }  // namespace tariff

@@ -62,12 +62,12 @@ bool Scheduler::ProbePriors(Time now, Job& job) {
   return true;
 }
 
-RequestCosts::Room Scheduler::FindRoom(Time now, const JobPtr& job, int scorer, Duration run) {
+RequestCosts::Room Scheduler::FindRoom(Time now, Job& job, int scorer, Duration run) {
   using enum RequestCosts::Room;
   // Under a divided budget the host's allowance may be lent out while an item runs past its lease.
-  const bool whole_host = !job->snapshot().DividesBudgets();
+  const bool whole_host = !job.snapshot().DividesBudgets();
   const RequestCosts::Room room = lanes_.HasRoom(now, run)                           ? kOnALane
-                                  : whole_host && lanes_.Hold(now, job, scorer, run) ? kHeld
+                                  : whole_host && lanes_.Hold(now, job.shared_from_this(), scorer, run) ? kHeld
                                                                                      : kNone;
   // No window holds more of an item than a window, however long it is.
   const double share =
@@ -81,11 +81,11 @@ RequestCosts::Room Scheduler::FindRoom(Time now, const JobPtr& job, int scorer, 
   return room;
 }
 
-void Scheduler::MeterStatements(Time now, const JobPtr& job) {
-  if (!job->costs().probes()) return;
-  job->MeterStatements(PaceOf(*job), [&](int scorer, Compute item) {
+void Scheduler::MeterStatements(Time now, Job& job) {
+  if (!job.costs().probes()) return;
+  job.MeterStatements(PaceOf(job), [&](int scorer, Compute item) {
     // It may have held up another host already.
-    if (job->casualties() > 0 && item.amount > Millis(job->baseline_due() - now))
+    if (job.casualties() > 0 && item.amount > Millis(job.baseline_due() - now))
       return RequestCosts::Room::kNone;
     return FindRoom(now, job, scorer, FromMillis((item * kItemOverrun).amount));
   });
@@ -133,13 +133,13 @@ void Scheduler::ProbeStaleScorers(Time now, Job& job) {
 
 void Scheduler::OnPriorBorneOut(Time now, Probes::Figure prior) {
   probes_.Confirm(prior, now + kConfirmedFor);
-  for (const JobPtr& job : jobs_.all()) {
+  for (Job* job : jobs_.all()) {
     const RequestCosts& costs = job->costs();
     for (int scorer = 0; costs.probes() && scorer < job->catalog().scorer_count(); ++scorer) {
       if (costs.AwaitsProbe(scorer) && costs.PriorOf(scorer) == prior && !job->on_a_lane())
         job->Trust(scorer, false);
     }
-    MeterStatements(now, job);
+    MeterStatements(now, *job);
   }
 }
 

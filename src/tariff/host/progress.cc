@@ -1,34 +1,13 @@
 #include "tariff/host/progress.h"
 
-#include <algorithm>
-#include <span>
+#include <bit>
+#include <limits>
 
 namespace tariff {
 
-size_t Progress::Shared(const Depth& depth) const {
-  size_t stage = 0;
-  while (stage + 1 < path_.size() && stage < depth.stages.size() && path_[stage] == depth.stages[stage])
-    ++stage;
-  return stage;
-}
-
-bool Progress::Continues(const Depth& depth, size_t stage) const {
-  if (stage + 1 != path_.size() || stage >= depth.stages.size()) return false;
-  const Stage& open = path_.back();
-  return listwise_[open.scorer] && open.items > 0 ? depth.stages[stage] == open
-                                                  : depth.stages[stage].scorer == open.scorer;
-}
-
-bool Progress::OnTheWay(const Depth& depth) const {
-  const Stage& last = depth.stages.back();
-  return !path_.empty() && IsPrefix(depth.stages, path_) &&
-         (!listwise_[last.scorer] || path_[depth.stages.size() - 1] == last);
-}
-
-int Progress::Untaken(int items) const {
-  int untaken = std::max(0, items - path_.back().items);
-  for (const Items& hole : returned_) untaken += std::max(0, std::min(hole.end, items) - hole.begin);
-  return untaken;
+inline bool Progress::OnTheWay(const Depth& depth) const {
+  const int last = static_cast<int>(depth.stages.size()) - 1;
+  return last <= open_ && Covers(last, depth.stages[last]) && Shared(depth.stages) >= last;
 }
 
 void Progress::SplitAt(int position) {
@@ -36,70 +15,95 @@ void Progress::SplitAt(int position) {
   if (next == splits_.end() || *next != position) splits_.insert(next, position);
 }
 
-Progress::Claim Progress::Clip(const Depth& depth, Claim claim) const {
-  if (listwise_[depth.stages[claim.stage].scorer]) return claim;
-  const auto* const next = std::ranges::upper_bound(splits_, claim.items.begin);
-  if (claim.stage == 0 && next != splits_.end()) claim.items.end = std::min(claim.items.end, *next);
-  return claim;
+inline Compute Progress::Plus(Compute before, int scorer, int items, const Costs& costs) const {
+  if (items <= 0) return before;
+  before += costs.call[scorer] + costs.item[scorer] * static_cast<float>(items);
+  return costs.batch_items > 0 && !listwise_[scorer] ? before + costs.FullCalls(scorer, items) : before;
+}
+
+inline Compute Progress::SplitCalls(Stage first, const Costs& costs) const {
+  Compute cost;
+  // A shared call takes the pieces together.
+  if (splits_.empty() || costs.batch_items > 0 || listwise_[first.scorer]) return cost;
+  const int taken = open_ < 0 ? 0 : path_.front().items;
+  for (const int split : splits_) {
+    if (split > taken && split < first.items) cost += costs.call[first.scorer];
+  }
+  return cost;
 }
 
 std::optional<Compute> Progress::Remaining(const Depth& depth, const Costs& costs) const {
-  size_t stage = Shared(depth);
-  Compute cost;
-  const auto add = [&](int scorer, int items) {
-    if (items > 0) cost += costs.call[scorer] + costs.item[scorer] * static_cast<float>(items);
-    if (!listwise_[scorer]) cost += costs.FullCalls(scorer, items);
-  };
-  const int taken = path_.empty() ? 0 : path_.front().items;
-  // A shared call takes the pieces together.
-  const bool is_split = stage == 0 && costs.batch_items == 0 && !listwise_[depth.stages.front().scorer];
-  for (const int split : is_split ? std::span(splits_) : std::span<const int>()) {
-    if (split > taken && split < depth.stages.front().items) cost += costs.call[depth.stages.front().scorer];
-  }
-  if (Continues(depth, stage)) {
-    const Stage& open = depth.stages[stage++];
-    add(open.scorer, Untaken(open.items));
+  const std::span stages = depth.stages;
+  int stage = Shared(stages);
+  Compute cost = stage == 0 ? SplitCalls(stages.front(), costs) : Compute{};
+  if (stage == open_ && stage < std::ssize(stages) && Continues(stages[stage])) {
+    cost = Plus(cost, stages[stage].scorer, Untaken(stages[stage].items), costs);
+    ++stage;
   } else if (committed_) {
     return Completes(depth) ? std::optional(Compute{}) : std::nullopt;
   }
-  for (; stage < depth.stages.size(); ++stage) add(depth.stages[stage].scorer, depth.stages[stage].items);
+  for (const Stage& later : stages.subspan(stage)) cost = Plus(cost, later.scorer, later.items, costs);
   return cost;
+}
+
+void Progress::RemainingOfAll(const Catalog& catalog, const Costs& costs, DepthCosts& remaining) const {
+  std::fill_n(&remaining[catalog.depth_count()], 3, 0.F);  // A vector may read past the last depth.
+  remaining[StageNode::kRoot] = 0;
+  const StageNode* node = catalog.stage_tree().data();
+  const StageNode* const end = node + catalog.stage_tree().size();
+  // Up to the open stage, a node's cost depends on where it leaves the path.
+  const int last_place = committed_ || !splits_.empty() ? std::max(open_, 0) : open_;
+  std::array<bool, StageNode::kCount> closed;
+  closed[StageNode::kRoot] = true;
+  DepthSet passed = 0;
+  for (; node != end && node->place <= last_place; ++node) {
+    const auto [stage, place, number, parent] = *node;
+    Compute before = place == 0 ? SplitCalls(stage, costs) : Compute{remaining[parent]};
+    int items = stage.items;
+    closed[number] = closed[parent] && place < open_ && stage == path_[place];
+    if (closed[number]) {
+      before = {};
+      items = 0;
+    } else if (closed[parent] && place == open_ && Continues(stage)) {
+      items = Untaken(items);
+    } else if (closed[parent] && committed_) {
+      before = {std::numeric_limits<float>::infinity()};
+      if (number < catalog.depth_count() && place < open_ && Covers(place, stage))
+        passed |= DepthSet{1} << number;
+    }
+    remaining[number] = Plus(before, stage.scorer, items, costs).amount;
+  }
+  for (; costs.batch_items > 0 && node != end; ++node)
+    remaining[node->number] = Plus({remaining[node->parent]}, node->stage.scorer, node->stage.items, costs).amount;
+  for (; node != end; ++node) {
+    const auto [scorer, items] = node->stage;
+    remaining[node->number] =
+        remaining[node->parent] + (costs.call[scorer] + costs.item[scorer] * static_cast<float>(items)).amount;
+  }
+  for (; passed != 0; passed &= passed - 1) remaining[std::countr_zero(passed)] = 0;
 }
 
 bool Progress::Completes(const Depth& depth) const {
   if (!OnTheWay(depth)) return false;
-  if (depth.stages.size() < path_.size()) return true;
+  if (std::ssize(depth.stages) <= open_) return true;
   const auto needed = [&](const Items& items) { return items.begin < depth.stages.back().items; };
   return std::ranges::none_of(returned_, needed) && std::ranges::none_of(running_, needed);
 }
 
 bool Progress::EndsBefore(const Depth& depth, int item) const {
-  return OnTheWay(depth) && (depth.stages.size() < path_.size() || depth.stages.back().items <= item);
-}
-
-std::optional<Progress::Claim> Progress::Next(const Depth& depth) const {
-  size_t stage = Shared(depth);
-  if (Continues(depth, stage)) {
-    const int wanted = depth.stages[stage].items;
-    Items first{path_.back().items, wanted};
-    for (const Items& hole : returned_) {
-      if (hole.begin < first.begin) first = {hole.begin, std::min(hole.end, wanted)};
-    }
-    if (first.size() > 0) return Clip(depth, {static_cast<int>(stage), first, false});
-    ++stage;
-  }
-  if (stage >= depth.stages.size() || !running_.empty()) return std::nullopt;
-  return Clip(depth, {static_cast<int>(stage), {0, depth.stages[stage].items}, true});
+  return OnTheWay(depth) && (std::ssize(depth.stages) <= open_ || depth.stages.back().items <= item);
 }
 
 void Progress::Take(const Depth& depth, const Claim& claim) {
   if (claim.opens) {
-    path_.assign(depth.stages.begin(), depth.stages.begin() + claim.stage + 1);
-    path_.back().items = 0;
-    returned_.clear();
+    // The stages before the last closed one are the path's already.
+    open_ = claim.stage;
+    if (open_ > 0) path_[open_ - 1] = depth.stages[open_ - 1];
+    path_[open_] = {depth.stages[open_].scorer, 0};
+    if (!returned_.empty()) returned_.clear();
   }
   running_.push_back(claim.items);
-  path_.back().items = std::max(path_.back().items, claim.items.end);
+  path_[open_].items = std::max(path_[open_].items, claim.items.end);
   auto* const hole = std::ranges::find(returned_, claim.items.begin, &Items::begin);
   if (hole == returned_.end()) return;
   hole->begin = claim.items.end;
@@ -107,11 +111,12 @@ void Progress::Take(const Depth& depth, const Claim& claim) {
 }
 
 void Progress::Return(Items items, int scored) {
-  running_.erase(std::ranges::find(running_, items.begin, &Items::begin));
+  *std::ranges::find(running_, items.begin, &Items::begin) = running_.back();
+  running_.pop_back();
   items.begin += scored;
   if (items.size() == 0) return;
-  if (items.end == path_.back().items) {
-    path_.back().items = items.begin;
+  if (items.end == path_[open_].items) {
+    path_[open_].items = items.begin;
   } else {
     returned_.push_back(items);
   }

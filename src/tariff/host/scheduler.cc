@@ -122,7 +122,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
         batch, part, call.parts.size() == 1 && part.returned != 0 ? std::optional(own) : std::nullopt);
     Settle(now, *job);
     if (borne_out) OnPriorBorneOut(now, job->costs().PriorOf(batch.scorer));
-    MeterStatements(now, job);
+    MeterStatements(now, *job);
     if (unclear) {
       job->Isolate(batch.scorer);
       continue;
@@ -135,7 +135,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     job->FailFrom(batch.begin + part.scored, part);
     // A call that was lost in a stall says nothing of its request, which is worth sending again.
     if (call.start < revived_at_ && absl::IsInternal(job->status()) && job->queued())
-      Refuse(now, job, {.reason = v1::Refusal::NO_TIME});
+      Refuse(now, *job, {.reason = v1::Refusal::NO_TIME});
   }
   if (!call.optional()) lanes_.SetFixed(now, FromMillis(pace.Fixed(call.scorer).amount));
   ++totals_.calls;
@@ -229,23 +229,23 @@ void Scheduler::Decide(Time now) {
 // A call that seems hung may only be slow, so its job stays until it is due. The matcher hedges it.
 void Scheduler::Expire(Time now) {
   for (size_t index = 0; index < jobs_.size() && (hung_ || jobs_.all()[index]->due() <= now);) {
-    const JobPtr job = jobs_.all()[index];
+    Job& job = *jobs_.all()[index];
     Compute room;
-    if (job->due() > now && job->on_a_lane()) {
+    if (job.due() > now && job.on_a_lane()) {
       ++index;
-    } else if (job->has_baseline()) {
-      if (job->on_a_lane()) job->OnOverdue(lanes_.RanFor(now, *job));
-      if (!job->done()) job->Stop(hung_ ? v1::Explanation::FAILURE : v1::Explanation::DEADLINE);
-      Leave(now, {job});
-    } else if (job->due() <= now && job->reserved() > Duration::zero()) {
-      jobs_.Remove(*job);
-      job->ReclaimReserved();
-      jobs_.Add(job);
+    } else if (job.has_baseline()) {
+      if (job.on_a_lane()) job.OnOverdue(lanes_.RanFor(now, job));
+      if (!job.done()) job.Stop(hung_ ? v1::Explanation::FAILURE : v1::Explanation::DEADLINE);
+      Leave(now, job);
+    } else if (job.due() <= now && job.reserved() > Duration::zero()) {
+      JobPtr owned = jobs_.Remove(job);
+      job.ReclaimReserved();
+      jobs_.Add(std::move(owned));
     } else if (hung_) {
       Refuse(now, job, {.reason = v1::Refusal::NO_TIME});
     } else {
-      const Compute needed = job->BaselineLeft() + lanes_.Committed(now);
-      Refuse(now, job, Shortfall(now, *job, now, needed, room, 1).value_or(Ledger::Refusal{}));
+      const Compute needed = job.BaselineLeft() + lanes_.Committed(now);
+      Refuse(now, job, Shortfall(now, job, now, needed, room, 1).value_or(Ledger::Refusal{}));
     }
   }
 }
@@ -292,24 +292,33 @@ bool Scheduler::Aim(Job& job, const Knapsack::Choice& choice) {
   return lost;
 }
 
+void Scheduler::SolveKnapsack(Time now, Compute committed, const Knapsack::Terms& terms, Price down_to) {
+  knapsack_.Clear();
+  for (Job* job : jobs_.all()) {
+    const Compute room = RoomFor(now, *job, committed);
+    knapsack_.Add(job->StepsWithin({room, down_to}), room, job->fixed());
+  }
+  knapsack_.Solve(terms);
+}
+
 void Scheduler::Solve(Time now) {
   solved_at_ = now;
   stands_until_ = now + std::min(kStandsForEachJob * std::ssize(jobs_), deadline_ / kSolutionsADeadline);
   unsolved_ = false;
   outlook_ = OutlookAt(now);
   const Compute committed = jobs_.BaselineLeft(lanes_.Committed(now));
-  knapsack_.Clear();
-  for (const JobPtr& job : jobs_.all()) {
-    const Compute room = RoomFor(now, *job, committed);
-    knapsack_.Add(job->StepsWithin(room), room, job->fixed());
-  }
-  knapsack_.Solve(TermsAt(now, committed));
+  const Knapsack::Terms terms = TermsAt(now, committed);
+  // The price only rises with what is bought.
+  SolveKnapsack(now, committed, terms, terms.PriceAt({}));
 
   bool cut = false;
   tight_until_ = kLongAgo;
   for (size_t index = 0; index < jobs_.size(); ++index)
     cut = Aim(*jobs_.all()[index], knapsack_.choice(index)) || cut;
-  if (cut && ledger_ != nullptr) ledger_->OnCut(now, knapsack_.rooms(), knapsack_.steps());
+  if (!cut || ledger_ == nullptr || !ledger_->WantsCut(now)) return;
+  // The record lists even the steps that were far below the price. They change no choice.
+  SolveKnapsack(now, committed, terms, {});
+  ledger_->OnCut(now, knapsack_.rooms(), knapsack_.steps());
 }
 
 void Scheduler::Extend(Time now, Job& job) {
@@ -318,7 +327,7 @@ void Scheduler::Extend(Time now, Job& job) {
       now >= tight_until_) {
     const Compute committed = jobs_.BaselineLeft(lanes_.Committed(now));
     const Compute room = RoomFor(now, job, committed);
-    if (const auto choice = knapsack_.Extend(job.StepsWithin(room), room, job.fixed(),
+    if (const auto choice = knapsack_.Extend(job.StepsWithin({room, knapsack_.margin()}), room, job.fixed(),
                                              TermsAt(now, committed), jobs_.Left() - jobs_.BaselineLeft())) {
       Aim(job, *choice);
       return;
@@ -329,26 +338,21 @@ void Scheduler::Extend(Time now, Job& job) {
 }
 
 void Scheduler::Retire(Time now) {
-  jobs_.TakeProgress(progressed_);
-  for (JobPtr& job : progressed_) {
-    if (!job->queued()) continue;
+  while (Job* job = jobs_.TakeProgressed()) {
     if (job->done() || !job->status().ok()) {
-      Leave(now, {std::move(job)});
+      Leave(now, *job);
     } else if (job->has_baseline() && !job->answered()) {
-      send_at_ = std::min(send_at_, NextWrite(std::max(now, BaselineMayWaitUntil(*job)), *job));
-      unanswered_.push_back(std::move(job));
+      send_at_ = std::min(send_at_, NextWrite(std::max(now, job->write_times().baseline_by), *job));
+      unanswered_.push_back(job);
     }
   }
-  progressed_.clear();
 }
 
-void Scheduler::Leave(Time now, Leaving leaving) {
-  lanes_.Interrupt(now, *leaving.job);
-  jobs_.Remove(*leaving.job);
-  const bool answer = !leaving.refusal && leaving.job->status().ok();
-  send_at_ =
-      std::min(send_at_, answer ? NextWrite(AnswerMayWaitUntil(now, *leaving.job), *leaving.job) : now);
-  leaving_.push_back(std::move(leaving));
+void Scheduler::Leave(Time now, Job& job, std::optional<v1::Refusal::Reason> refusal) {
+  if (job.on_a_lane()) lanes_.Interrupt(now, job);
+  const bool answer = !refusal && job.status().ok();
+  send_at_ = std::min(send_at_, answer ? NextWrite(AnswerMayWaitUntil(now, job), job) : now);
+  leaving_.push_back({jobs_.Remove(job), refusal});
 }
 
 bool Scheduler::Conclude(Time now, Job& job, bool baseline) {
@@ -367,6 +371,7 @@ void Scheduler::SendFailure(Time now, const Job& job) {
 
 void Scheduler::Send(Time now) {
   if (send_at_ != kNever) sent_at_ = now;
+  std::erase_if(unanswered_, [](const Job* job) { return !job->queued(); });
   std::swap(leaving_, sending_);
   for (const Leaving& leaving : sending_) {
     Job& job = *leaving.job;
@@ -384,34 +389,35 @@ void Scheduler::Send(Time now) {
   sending_.clear();
   send_at_ = kNever;
   std::ranges::sort(unanswered_, {}, &Job::rank);
-  for (const JobPtr& job : unanswered_) {
+  for (Job* job : unanswered_) {
     if (!job->queued() || job->answered()) continue;
     if (Conclude(now, *job, true)) {
       listener_.OnAnswer(now, *job, true);
     } else {
-      Leave(now, {job});
+      Leave(now, *job);
     }
   }
   unanswered_.clear();
 }
 
 void Scheduler::Cancel(Time now, const Job::Origin& origin) {
-  const auto meant = [&](const JobPtr& job) { return job->origin().id == origin.id; };
+  const auto meant = [&](const auto& job) { return job->origin().id == origin.id; };
+  const auto queued = std::ranges::find_if(jobs_.all(), meant);
+  const bool was_queued = queued != jobs_.all().end();
   JobPtr job;
-  if (const auto queued = std::ranges::find_if(jobs_.all(), meant); queued != jobs_.all().end()) {
-    job = *queued;
+  if (was_queued) {
+    job = jobs_.Remove(**queued);
   } else if (const auto left = std::ranges::find_if(leaving_, meant, &Leaving::job); left != leaving_.end()) {
-    job = left->job;
+    job = std::move(left->job);
     leaving_.erase(left);
   } else {
     return;
   }
+  std::erase(unanswered_, job.get());
   lanes_.Interrupt(now, *job);
   job->Close();
   Settle(now, *job);
-  if (!job->queued()) return;
-  jobs_.Remove(*job);
-  Decide(now);
+  if (was_queued) Decide(now);
 }
 
 Time Scheduler::NextWake() const {

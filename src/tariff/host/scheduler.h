@@ -57,7 +57,7 @@ class Scheduler {
   }
   // With `may_bounce`, a baseline that the hard limit would hold up is handed back for another host.
   // A `trial` is a probe of the baseline, which is begun though its own forecast says that it would be late.
-  void Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool trial);
+  void Admit(Time now, JobPtr job, bool may_bounce, bool trial);
   // Starts the next calls. It leaves the listener alone: what there is to send brings NextWake forward.
   void OnCallDone(Time now, int lane, const CallResult& result);
   // The ranker has turned a call away.
@@ -88,7 +88,6 @@ class Scheduler {
   // Up to this many jobs, it solves and plans on every event.
   static constexpr size_t kLongQueue = 16;
 
-  using JobPtr = std::shared_ptr<Job>;
   // A job that has left the queue: refused, or else with its final answer or its error.
   struct Leaving {
     JobPtr job;
@@ -119,18 +118,19 @@ class Scheduler {
                                            float duty);
   // Why the job's baseline does not fit beside the others.
   std::optional<Ledger::Refusal> Misfit(Time now, const Job& job, bool may_bounce);
-  void Refuse(Time now, JobPtr job, Ledger::Refusal why);
+  void Refuse(Time now, Job& job, Ledger::Refusal why);
   void Record(Time now, const Job& job, Ledger::Refusal why);
-  void NoteBaseline(Time now, Compute cost);
+  // `load` is what has not faded of the earlier ones.
+  void NoteBaseline(Time now, float load, Compute cost);
 
   // probing.cc
   bool HasRoomFor(Time now, Compute item, Duration wait);
   // Of those that the job's gateway sent. Returns whether its baseline may run.
   bool ProbePriors(Time now, Job& job);
   // Finds room for the first item of each such probe, at what its caller said. Without any, that is believed.
-  void MeterStatements(Time now, const JobPtr& job);
+  void MeterStatements(Time now, Job& job);
   // For an item that may take `run`. Without room now, it saves up for the next request.
-  RequestCosts::Room FindRoom(Time now, const JobPtr& job, int scorer, Duration run);
+  RequestCosts::Room FindRoom(Time now, Job& job, int scorer, Duration run);
   void ProbeBaseline(Time now, Job& job);
   void ProbeStaleScorers(Time now, Job& job);
   void OnPriorBorneOut(Time now, Probes::Figure prior);
@@ -151,13 +151,15 @@ class Scheduler {
   // What is left for the job's optional work, and that of the jobs before it, beside the `committed` work.
   Compute RoomFor(Time now, Job& job, Compute committed);
   Knapsack::Terms TermsAt(Time now, Compute committed) const;
+  // Over the steps that yield `down_to` or more.
+  void SolveKnapsack(Time now, Compute committed, const Knapsack::Terms& terms, Price down_to);
   void Solve(Time now);
   // Aims a new job by the standing solution, or else brings the next one forward.
   void Extend(Time now, Job& job);
   // Returns whether the job has lost depth.
   bool Aim(Job& job, const Knapsack::Choice& choice);
   void Retire(Time now);
-  void Leave(Time now, Leaving leaving);
+  void Leave(Time now, Job& job, std::optional<v1::Refusal::Reason> refusal = {});
   void Send(Time now);
   // Unless the job has failed, or does so now.
   bool Conclude(Time now, Job& job, bool baseline);
@@ -174,11 +176,10 @@ class Scheduler {
   Time saves_until_ = kLongAgo;
   Knapsack knapsack_;
   JobQueue jobs_;
-  // Those that have a baseline to send, unless they have left since.
-  std::vector<JobPtr> unanswered_;
+  // Those that have a baseline to send, unless they are leaving by now.
+  std::vector<Job*> unanswered_;
   std::vector<Leaving> leaving_;
-  // These two are empty between events, and keep their memory.
-  std::vector<JobPtr> progressed_;
+  // It is empty between events, and keeps its memory.
   std::vector<Leaving> sending_;
   // By seat, one for each tenant.
   std::array<std::vector<wire::Overage>, 2> overages_;

@@ -1,53 +1,29 @@
 #include "tariff/host/steps.h"
 
-#include <algorithm>
-#include <bit>
-#include <limits>
+#include "tariff/economy/floats.h"
 
 namespace tariff {
-namespace {
 
-// A depth whose last items are on a lane costs nothing more, but a hull needs a cost to divide by.
-constexpr Compute kLeastCost{1e-4F};
-
-}  // namespace
-
-void Steps::AddDepth(Worth worth) {
-  worth_.push_back(worth);
-  costs_.emplace_back();
-}
-
-void Steps::Recost(DepthSet allowed, int best, CostOf cost_of) {
-  reachable_ = 0;
-  for (DepthSet rest = allowed; rest != 0; rest &= rest - 1) {
-    const int depth = std::countr_zero(rest);
-    if (worth_[depth] <= worth_[best]) continue;
-    if (const std::optional<Compute> cost = cost_of(depth)) {
-      costs_[depth] = std::max(*cost, kLeastCost);
-      reachable_ |= DepthSet{1} << depth;
-    }
+void Steps::Build(const Progress::DepthCosts& remaining, Compute baseline, DepthSet allowed, int best,
+                  Limits limits) {
+  using namespace simd;
+  const float room = std::max(limits.room, kLeastCost).amount;
+  // The table's last vector may reach past the last depth.
+  if (count_ < kMaxDepths) allowed &= (DepthSet{1} << count_) - 1;
+  std::array<Compute, kMaxDepths> costs;
+  Floats too_dear = Splat(kInfinity);
+  for (int depth = 0; depth < count_; depth += kWidth) {
+    Floats cost;
+    std::memcpy(&cost, &remaining[depth], sizeof cost);
+    cost = OnlyAllowed(Max(cost - baseline.amount, Splat(kLeastCost.amount)), allowed, depth);
+    const Ints fits = cost <= room;
+    Store(fits ? cost : Splat(kInfinity), &costs[depth]);
+    too_dear = Min(too_dear, fits ? Splat(kInfinity) : cost);
   }
-  costed_ = true;
-  hull_.reset();
-}
-
-const Hull& Steps::Within(Compute room, DepthSet allowed, int best, CostOf cost_of) {
-  room = std::max(room, kLeastCost);
-  if (!costed_) Recost(allowed, best, cost_of);
-  if (hull_ && room >= hull_rooms_.first && room < hull_rooms_.second) return *hull_;
-  DepthSet fitting = 0;
-  hull_rooms_.second = {std::numeric_limits<float>::infinity()};
-  for (DepthSet rest = reachable_; rest != 0; rest &= rest - 1) {
-    const int depth = std::countr_zero(rest);
-    if (costs_[depth] <= room) {
-      fitting |= DepthSet{1} << depth;
-    } else {
-      hull_rooms_.second = std::min(hull_rooms_.second, costs_[depth]);
-    }
-  }
-  Hull& hull = hull_.emplace(ConcaveHull(worth_, costs_, fitting, worth_[best]));
-  hull_rooms_.first = hull.empty() ? Compute{} : costs_[hull.back().depth];
-  return hull;
+  BuildHull({worth_, costs, count_}, worth_[best], limits.down_to, hull_);
+  whole_ = hull_.empty() || !IsClearlyBelow(hull_.back(), limits.down_to);
+  rooms_from_ = hull_.empty() ? Compute{} : costs[hull_.back().depth];
+  rooms_below_ = {std::min({too_dear[0], too_dear[1], too_dear[2], too_dear[3]})};
 }
 
 }  // namespace tariff

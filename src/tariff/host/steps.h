@@ -1,47 +1,57 @@
 #pragma once
 
-#include <optional>
+#include <algorithm>
+#include <array>
 #include <span>
-#include <utility>
 
-#include "absl/container/inlined_vector.h"
-#include "absl/functional/function_ref.h"
 #include "tariff/economy/hull.h"
+#include "tariff/host/progress.h"
 
 namespace tariff {
 
-// What one request's depths are worth, and the hull of those that it can still reach. The knapsack asks for
-// that far more often than it changes, so it is kept until Invalidate.
+// What one request's depths are worth, and the hull of those that it can still reach. The hull is built only
+// as far down as the price, and is kept until Invalidate.
 class Steps {
  public:
-  // What a depth still costs, or nothing if it is out of reach.
-  using CostOf = absl::FunctionRef<std::optional<Compute>(int depth)>;
+  // What the knapsack can use: depths that cost at most `room`, in steps that yield `down_to` or more.
+  struct Limits {
+    Compute room;
+    Price down_to;
+  };
 
-  explicit Steps(int depths) : worth_(depths), costs_(depths) {}
+  explicit Steps(int depths) : count_(depths) {}
 
-  std::span<const Worth> worths() const { return worth_; }
+  std::span<const Worth> worths() const { return std::span(worth_).first(count_); }
   Worth worth(int depth) const { return worth_[depth]; }
   void set_worth(int depth, Worth worth) { worth_[depth] = worth; }
-  void AddDepth(Worth worth);
+  void AddDepth(Worth worth) { worth_[count_++] = worth; }
 
   // After any change of costs, progress or the allowed depths.
-  void Invalidate() { costed_ = false; }
-  // The steps beyond the `best` depth so far, among the `allowed` that cost at most `room`.
-  const Hull& Within(Compute room, DepthSet allowed, int best, CostOf cost_of);
-  // Where so many of the steps that were last given lead.
-  int DepthAfter(int steps, int best) const { return steps > 0 && hull_ ? (*hull_)[steps - 1].depth : best; }
+  void Invalidate() { rooms_below_ = {}; }
+  // Whether the hull is right for these limits.
+  bool HoldsFor(Limits limits) const {
+    const Compute room = std::max(limits.room, kLeastCost);
+    return room < rooms_below_ && room >= rooms_from_ &&
+           (whole_ || IsClearlyBelow(hull_.back(), limits.down_to));
+  }
+  // The steps beyond the `best` depth so far, among the `allowed`. They leave out the cost of the `baseline`.
+  void Build(const Progress::DepthCosts& remaining, Compute baseline, DepthSet allowed, int best, Limits limits);
+  const Hull& hull() const { return hull_; }
+  // Where so many of the hull's steps lead.
+  int DepthAfter(int steps, int best) const { return steps > 0 ? hull_[steps - 1].depth : best; }
 
  private:
-  void Recost(DepthSet allowed, int best, CostOf cost_of);
+  // A depth whose last items are on a lane costs nothing more, but a hull needs a cost to divide by.
+  static constexpr Compute kLeastCost{1e-4F};
 
-  absl::InlinedVector<Worth, 32> worth_;
-  // Of the `reachable_` depths, while `costed_`.
-  absl::InlinedVector<Compute, 32> costs_;
-  DepthSet reachable_ = 0;
-  bool costed_ = false;
-  std::optional<Hull> hull_;
   // The hull stays right while the room is at least the first and below the second.
-  std::pair<Compute, Compute> hull_rooms_;
+  Compute rooms_from_;
+  Compute rooms_below_;
+  // The hull goes on to its last step, whatever that yields.
+  bool whole_ = true;
+  int count_;
+  Hull hull_;
+  std::array<Worth, kMaxDepths> worth_{};
 };
 
 }  // namespace tariff

@@ -84,7 +84,7 @@ void LedgerWriter::OnRefusal(Time now, const Refusal& refusal) {
 }
 
 void LedgerWriter::OnCut(Time now, std::span<const Compute> rooms, std::span<const Step> steps) {
-  if (cuts_paid_at_ > now) return;
+  if (!WantsCut(now)) return;
   cut_.clear();
   const auto add = [&](const auto& part) { std::ranges::copy(Bytes(part), std::back_inserter(cut_)); };
   add(format::CutBody{Stamp(now), static_cast<uint32_t>(rooms.size()), static_cast<uint32_t>(steps.size())});

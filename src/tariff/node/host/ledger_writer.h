@@ -31,6 +31,7 @@ class LedgerWriter final : public Ledger {
   void OnVersion(Time now, Version version, double allowance) override;
   void OnRefusal(Time now, const Refusal& refusal) override;
   void OnCut(Time now, std::span<const Compute> rooms, std::span<const Step> steps) override;
+  bool WantsCut(Time now) const override { return now >= cuts_paid_at_; }
 
   void Collect(MetricSink& sink) const;
 

@@ -8,7 +8,8 @@ using tariff::Time;
 constexpr tariff::Duration kLeastPause = std::chrono::milliseconds(5);
 
 tariff::Host& EmulatedHost::At(Time now) {
-  const Time awake_until = std::min(now - kLeastPause, NextWake()) + kLeastPause;
+  const bool any_ended = lanes_.NextFinish() <= now;
+  const Time awake_until = any_ended ? std::min(now - kLeastPause, NextWake()) + kLeastPause : now;
   for (Time ends = lanes_.NextFinish(); ends <= now; ends = lanes_.NextFinish()) {
     latest_ = ends <= awake_until ? std::max(latest_, ends) : now;
     if (const auto finished = lanes_.TakeFinished(now))

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -16,24 +18,29 @@ class EmulatedLanes final : public tariff::Lanes {
  public:
   struct Finished {
     int lane = 0;
-    tariff::CallResult result;
+    // It lasts until the lane has been given two more calls.
+    const tariff::CallResult& result;
   };
 
   explicit EmulatedLanes(const Hardware& hardware)
       : hardware_(hardware),
         cache_(hardware.cache),
         runs_(hardware.lanes),
-        ends_(hardware.lanes, tariff::kNever) {
+        ends_(hardware.lanes, tariff::kNever),
+        quiet_(hardware.lanes),
+        interruptible_(hardware.call_us == 0 && hardware.batch_items == 0) {
     // Rankings know their product, and a simulation has tens of thousands of these.
     hardware_.products.clear();
   }
 
   int count() const override { return hardware_.lanes; }
-  bool interruptible() const override { return hardware_.call_us == 0 && hardware_.batch_items == 0; }
+  bool interruptible() const override { return interruptible_; }
   int batch_items() const override { return hardware_.batch_items; }
   void Run(tariff::Time now, int lane, tariff::Call call) override;
   void Interrupt(tariff::Time now, int lane) override;
-  void ExpectQuiet(int lane, tariff::Duration after) override;
+  void ExpectQuiet(int lane, tariff::Duration after) override {
+    if (!runs_[lane].failed) quiet_[lane] = std::min(quiet_[lane], after);
+  }
 
   // Multiplies every speed, from the next call on.
   void SetSpeedFactor(double factor) { speed_factor_ = factor; }
@@ -50,10 +57,15 @@ class EmulatedLanes final : public tariff::Lanes {
 
  private:
   struct LaneRun {
-    std::optional<tariff::Duration> quiet{};
+    tariff::CallResult& result() { return results[turn]; }
+
     // Of its last batch.
     double item_us = 0;
-    tariff::CallResult result{};
+    // Of its first batch.
+    bool failed = false;
+    // Calls take turns, since a host gives a lane its next call before it lets go of the last result.
+    std::array<tariff::CallResult, 2> results{};
+    size_t turn = 0;
     // The batches that the cache is to hear of when the call ends.
     struct Cached {
       size_t batch;
@@ -63,14 +75,22 @@ class EmulatedLanes final : public tariff::Lanes {
     std::vector<Cached> cached{};
   };
 
+  static constexpr tariff::Duration kUnknown = tariff::Duration::max();
+
+  void OnEndsAt(int lane, tariff::Time ends);
   bool MayShare(const tariff::Call& call, int items) const;
 
   Hardware hardware_;
   UserCache cache_;
   double speed_factor_ = 1;
   std::vector<LaneRun> runs_;
-  // By lane, and kNever while it is idle; and the least of them.
+  // By lane: when its call ends, or kNever while it is idle; and for how long after that the host expects
+  // nothing to send, or kUnknown.
   std::vector<tariff::Time> ends_;
+  std::vector<tariff::Duration> quiet_;
+  bool interruptible_;
+  // The first lane of those that end first.
+  int next_lane_ = 0;
   tariff::Time next_finish_ = tariff::kNever;
 };
 

@@ -40,12 +40,6 @@ std::array<Depth, kDepthCount> ListDepths() {
 
 }  // namespace
 
-std::optional<ScorerId> FindScorer(std::string_view name) {
-  const auto* found = std::ranges::find(kScorerNames, name);
-  if (found == kScorerNames.end()) return std::nullopt;
-  return static_cast<ScorerId>(found - kScorerNames.begin());
-}
-
 absl::StatusOr<Features> ReadFeatures(const tariff::v1::RankRequest& request) {
   if (request.features_size() != 3) {
     return absl::InvalidArgumentError(

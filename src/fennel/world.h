@@ -29,7 +29,14 @@ inline constexpr ByScorer kItemCostUs = {15, 60, 240, 1000};
 inline constexpr std::array<int, kScorerCount> kStageItems = {200, 100, 100, 25};
 inline constexpr double kDefaultCostJitter = 0.2;
 
-std::optional<ScorerId> FindScorer(std::string_view name);
+constexpr std::optional<ScorerId> FindScorer(std::string_view name) {
+  // Spelt out, each comparison is a few instructions.
+  if (name == kScorerNames[kLight]) return kLight;
+  if (name == kScorerNames[kMedium]) return kMedium;
+  if (name == kScorerNames[kLarge]) return kLarge;
+  if (name == kScorerNames[kRerank]) return kRerank;
+  return std::nullopt;
+}
 
 // `RankRequest.features`, in this order.
 struct Features {

@@ -12,6 +12,8 @@ namespace {
 // Spend is counted for a little longer than it accrues. A clock that runs 0.1% fast would otherwise miss the
 // first millisecond of a true second, which on a small allowance is more than the limit leaves.
 constexpr Duration kCounted = kWindow + kWindow / 1000;
+// Runs that have left the window lower SureRoom by this much at most.
+constexpr Duration kTidyEvery = FromMillis(2);
 // The deepest debt, as milliseconds of allowance.
 constexpr double kDebtMs = 40;
 // On a small allowance one baseline is more than that, and must not be forgiven.
@@ -34,7 +36,6 @@ double Spare(double allowance) {
   return std::max(0.0, 300 - (kPromisedLimit - kWindowLimit) * allowance * 1e6);
 }
 
-Duration RoundDown(double us) { return Duration(static_cast<int64_t>(std::max(us, 0.0))); }
 Duration RoundUp(double us) { return RoundDown(std::ceil(us) + 1); }
 
 }  // namespace
@@ -78,7 +79,16 @@ void WindowMeter::SetAllowance(Time now, double allowance, Time asked_at, Time l
     steps_.push_back(rises ? Step{from, allowance, from}
                            : Step{overtaken.from, allowance, overtaken.asked_at});
   }
-  if (allowance != before) FindBends();
+  if (allowance == before) return;
+  OnStepsChanged();
+  FindBends();
+}
+
+void WindowMeter::OnStepsChanged() {
+  allowance_ = steps_.back().allowance;
+  least_accrued_ = std::ranges::min(steps_, {}, &Step::allowance).allowance * Micros(kWindow);
+  spare_ = Spare(allowance_);
+  sure_from_ = steps_.front().from + kWindow;
 }
 
 void WindowMeter::FindBends() {
@@ -117,7 +127,11 @@ void WindowMeter::Forget(Time now) {
     oldest.start = edge;
     if (oldest.end <= edge) runs_.pop_front();
   }
-  while (steps_.size() > 1 && steps_[1].from <= edge) steps_.erase(steps_.begin());
+  while (steps_.size() > 1 && steps_[1].from <= edge) {
+    steps_.erase(steps_.begin());
+    OnStepsChanged();
+  }
+  tidy_at_ = now + kTidyEvery;
 }
 
 double WindowMeter::Accrued(Time end) const {
@@ -169,19 +183,11 @@ void WindowMeter::Walk(Time now, double limit, Visit visit) {
   }
 }
 
-double WindowMeter::LeadLeft(Time now) const {
-  return pace() * Micros(kLongestLead - std::clamp(paid_at_ - now, Duration::zero(), kLongestLead));
-}
-
 Time WindowMeter::PaidAt(Time start, Duration length) const {
   return std::max(paid_at_, start) + RoundUp(Micros(length) / std::clamp(pace(), 1e-9, 1.0));
 }
 
-Duration WindowMeter::PaidBy(Time start, Time by) const {
-  return RoundDown(Micros(by - std::max(paid_at_, start)) * std::min(pace(), 1.0));
-}
-
-Duration WindowMeter::Longest(Time now, double limit, Duration at_most) {
+Duration WindowMeter::FindLongest(Time now, double limit, Duration at_most) {
   double longest = std::min(Micros(at_most), limit * allowance() * Micros(kWindow));
   if (pace() < 1) longest = std::min(longest, LeadLeft(now) / (1 - pace()));
   // Only a window that the run could fill before it ends is in the way.
@@ -197,8 +203,7 @@ Duration WindowMeter::Longest(Time now, double limit, Duration at_most) {
   return RoundDown(longest);
 }
 
-Time WindowMeter::WhenFits(Time now, double limit, Duration length) {
-  if (Longest(now, limit, length) == length) return now;
+Time WindowMeter::FindWhenFits(Time now, double limit, Duration length) {
   const double needed = Micros(length);
   const double lead = needed * std::max(0.0, 1 - pace());
   if (length > LongestRun(allowance(), limit)) return kNever;
@@ -232,36 +237,31 @@ Duration WindowMeter::Available(Time now, double limit, Duration span) {
   return RoundDown(std::min(std::max(most, 0.0) + again, LeadLeft(now) + pace() * Micros(span)));
 }
 
-double Pacer::Capacity() const { return allowance_ * BucketMs(static_cast<float>(allowance_)); }
-
-double Pacer::BalanceMs(Time now) const {
-  return std::min(Capacity(), balance_ms_ + allowance_ * Micros(now - at_) * 1e-3);
-}
-
 double Pacer::LowestMs(double allowance) const {
   return std::min(debts_kept_ * DeepestDebt(allowance), keeps_debts_ ? -kKeptDebtMs * allowance : 0);
 }
 
 void Pacer::SetDeadline(Duration deadline) {
   debts_kept_ = std::clamp(Seconds(deadline) / Seconds(kDeadlinePerDebt), 1.0, kMostDebts);
+  lowest_ms_ = LowestMs(allowance_);
+}
+
+void Pacer::KeepDebts(bool keep) {
+  keeps_debts_ = keep;
+  lowest_ms_ = LowestMs(allowance_);
 }
 
 void Pacer::SetAllowance(Time now, double allowance) {
-  balance_ms_ = std::max(BalanceMs(now), LowestMs(allowance));
+  lowest_ms_ = LowestMs(allowance);
+  balance_ms_ = std::max(BalanceMs(now), lowest_ms_);
   at_ = now;
   allowance_ = allowance;
+  capacity_ms_ = allowance * BucketMs(static_cast<float>(allowance));
 }
-
-void Pacer::Record(Time start, Duration took) {
-  balance_ms_ = std::max(BalanceMs(start) - (1 - allowance_) * Micros(took) * 1e-3, LowestMs(allowance_));
-  at_ = start + took;
-}
-
-Compute Pacer::Balance(Time now) const { return {static_cast<float>(BalanceMs(now))}; }
 
 Compute Pacer::Deficit(Time now) const {
   const double balance_ms = std::max(BalanceMs(now), debts_kept_ * DeepestDebt(allowance_));
-  return Compute{static_cast<float>(Capacity())} - Compute{static_cast<float>(balance_ms)};
+  return Compute{static_cast<float>(capacity_ms_)} - Compute{static_cast<float>(balance_ms)};
 }
 
 float Pacer::Overdrawn(Time now) const {
@@ -278,7 +278,7 @@ Duration Pacer::Longest(Time now, Duration at_most) const {
 Time Pacer::WhenReady(Time now, Duration length) const {
   if (allowance_ <= 0) return kNever;
   const double lacking_ms =
-      std::min((1 - allowance_) * Micros(length) * 1e-3, Capacity() / 4) - BalanceMs(now);
+      std::min((1 - allowance_) * Micros(length) * 1e-3, capacity_ms_ / 4) - BalanceMs(now);
   return lacking_ms <= 0 ? now : now + RoundUp(lacking_ms * 1e3 / allowance_);
 }
 

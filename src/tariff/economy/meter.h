@@ -23,6 +23,8 @@ inline constexpr Duration kShortLease = FromMillis(120);
 // The most that a host may ask for. No run is longer than a window.
 constexpr Duration LongestLease(Duration deadline) { return std::min(deadline, kWindow) + kLongestLead; }
 
+constexpr Duration RoundDown(double us) { return Duration(static_cast<int64_t>(std::max(us, 0.0))); }
+
 // The longest run that a rested lane's meter allows.
 Duration LongestRun(double allowance, double limit);
 
@@ -39,11 +41,15 @@ class WindowMeter {
   // in full the windows that start from `asked_at`, which is not after `now`.
   void SetAllowance(Time now, double allowance, Time asked_at, Time lapse);
   void SetAllowance(Time now, double allowance) { SetAllowance(now, allowance, now, kNever); }
-  double allowance() const { return steps_.back().allowance; }
+  double allowance() const { return allowance_; }
   // From then on, no more than that accrues.
   Time settled_at() const { return std::max(opens_at_, steps_.back().from); }
   // The work may have been done up to `later` after that, so it stays in the window for as much longer.
   void Record(Time start, Duration took, Duration later = {});
+  // Now and then, drops the runs that have left the window.
+  void Tidy(Time now) {
+    if (now >= tidy_at_) Forget(now);
+  }
   // In the trailing window.
   Duration Spent(Time now) const;
   // In microseconds, during the window that ends at `end`.
@@ -51,13 +57,25 @@ class WindowMeter {
 
   // When a run of `length` from `start` would be over and paid for, and the longest for which that is `by`.
   Time PaidAt(Time start, Duration length) const;
-  Duration PaidBy(Time start, Time by) const;
+  Duration PaidBy(Time start, Time by) const {
+    return RoundDown(Micros(by - std::max(paid_at_, start)) * std::min(pace(), 1.0));
+  }
   // The longest run that may start now, up to `at_most`.
-  Duration Longest(Time now, double limit, Duration at_most);
+  Duration Longest(Time now, double limit, Duration at_most) {
+    return at_most <= SureRoom(now, limit) ? std::max(at_most, Duration::zero()) : FindLongest(now, limit, at_most);
+  }
   // A time, not before `now`, at which a run of `length` may start.
-  Time WhenFits(Time now, double limit, Duration length);
+  Time WhenFits(Time now, double limit, Duration length) {
+    return Longest(now, limit, length) == length ? now : FindWhenFits(now, limit, length);
+  }
   // The most that could be spent in the coming `span`, in any number of runs.
   Duration Available(Time now, double limit, Duration span);
+  // A lower bound on Longest and Available, before their `at_most` and `span`, that examines no window.
+  // Every window to come accrues at least the least allowance, and holds no more of the past than this one.
+  Duration SureRoom(Time now, double limit) const {
+    if (now < sure_from_) return {};
+    return RoundDown(std::min(limit * least_accrued_ - spare_ - Micros(spent_), LeadLeft(now)) - 1);
+  }
   // How many windows those three queries have examined so far, which is what they cost.
   int64_t examined() const { return examined_; }
 
@@ -85,7 +103,11 @@ class WindowMeter {
   };
 
   void Forget(Time now);
+  void OnStepsChanged();
   void FindBends();
+  Duration FindLongest(Time now, double limit, Duration at_most);
+  // For a run that does not fit now.
+  Time FindWhenFits(Time now, double limit, Duration length);
   // The windows that end from `end` until the result each accrue `least` or more. The first accrues
   // `accrued`.
   Time AccruesUntil(Time end, double accrued, double least) const;
@@ -95,7 +117,9 @@ class WindowMeter {
   void Walk(Time now, double limit, Visit visit);
   double pace() const { return kWindowLimit * allowance(); }
   // In microseconds of lane time: how much further the lane may run ahead of its pace.
-  double LeadLeft(Time now) const;
+  double LeadLeft(Time now) const {
+    return pace() * Micros(kLongestLead - std::clamp(paid_at_ - now, Duration::zero(), kLongestLead));
+  }
 
   Time opens_at_;
   // When the work so far would have ended, had it run at the pace.
@@ -105,6 +129,13 @@ class WindowMeter {
   std::vector<Bend> bends_;
   std::deque<Run> runs_;
   Duration spent_{};
+  Time tidy_at_ = kLongAgo;
+  // These four follow from `steps_`: the last allowance; in microseconds, the least that a window accrues and
+  // the room that is kept for rounding; and the end of the first window that the steps cover.
+  double allowance_ = 0;
+  double least_accrued_ = 0;
+  double spare_ = 0;
+  Time sure_from_ = kNever;
   int64_t examined_ = 0;
 };
 
@@ -119,12 +150,15 @@ class Pacer {
   void SetDeadline(Duration deadline);
   // Whether to keep as much debt as would take ten seconds past 1.01. Depth returns sooner after an overload
   // if that is forgiven.
-  void KeepDebts(bool keep) { keeps_debts_ = keep; }
+  void KeepDebts(bool keep);
   void SetAllowance(Time now, double allowance);
-  void Record(Time start, Duration took);
+  void Record(Time start, Duration took) {
+    balance_ms_ = std::max(BalanceMs(start) - (1 - allowance_) * Micros(took) * 1e-3, lowest_ms_);
+    at_ = start + took;
+  }
 
   // Lane time in hand; negative after baselines have overdrawn it.
-  Compute Balance(Time now) const;
+  Compute Balance(Time now) const { return {static_cast<float>(BalanceMs(now))}; }
   // What the balance lacks of being full. A full bucket wastes allowance. It leaves out what only KeepDebts
   // keeps: that holds up no baseline, and a host that seemed busy for it would get none.
   Compute Deficit(Time now) const;
@@ -136,15 +170,19 @@ class Pacer {
   Time WhenReady(Time now, Duration length) const;
 
  private:
-  double Capacity() const;
-  double BalanceMs(Time now) const;
+  double BalanceMs(Time now) const {
+    return std::min(capacity_ms_, balance_ms_ + allowance_ * Micros(now - at_) * 1e-3);
+  }
   double LowestMs(double allowance) const;
 
   double allowance_ = 0;
   double balance_ms_ = 0;
+  Time at_;
   double debts_kept_ = 1;
   bool keeps_debts_ = false;
-  Time at_;
+  // The balance stays between these.
+  double capacity_ms_ = 0;
+  double lowest_ms_ = LowestMs(0);
 };
 
 }  // namespace tariff

@@ -60,9 +60,11 @@ std::optional<Ledger::Refusal> Scheduler::Shortfall(Time now, const Job& job, Ti
   if (needed + kMostQueueOverrun <= room) return std::nullopt;
   const Duration span = std::max(by - now, Duration::zero());
   const Compute overrun = std::min((needed - job.BaselineLeft()) * kQueueOverrun, kMostQueueOverrun);
-  const Compute by_meter =
-      std::max(lanes_.ForBaselines(now, span, (needed + overrun) * 2) - overrun, Compute{});
+  const Compute enough = (needed + overrun) * 2;
   const Compute by_clock = lanes_.ByClock(now, span);
+  room = std::min(lanes_.SurelyForBaselines(now, span, enough) - overrun, by_clock * duty);
+  if (needed <= room && by > now) return std::nullopt;
+  const Compute by_meter = std::max(lanes_.ForBaselines(now, span, enough) - overrun, Compute{});
   room = std::min(by_meter, by_clock * duty);
   if (needed <= room && by > now) return std::nullopt;
   // It is the limit that refuses, unless this baseline would be late even alone on a lane without one.

@@ -27,16 +27,16 @@ constexpr float kLongestCall = 0.25F;
 // Work that takes this much longer than expected is still over when an emulated lane wakes.
 constexpr float kOverrun = 1.1F;
 
-int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready& ready) {
-  const Compute fixed = work.paces.Fixed(ready.scorer);
+// `fixed` is what the call costs by itself, and a lane that `stops` can be interrupted.
+int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready& ready, Compute fixed, bool stops) {
   const Compute least = kLeastShare + fixed * kSharesOfFixed;
   const Compute time_left{Millis(job.due() - now) * work.lanes.Duty(now)};
   float items = std::max(static_cast<float>(ready.stage_items) / static_cast<float>(work.lanes.count()),
                          std::max(least, time_left * kShareOfTime) / ready.item_cost);
   // The other shares wait for the first, so it is short.
   if (ready.untried && items < static_cast<float>(ready.items) && work.lanes.count() > 1)
-    items = (work.lanes.interruptible() ? kFirstShare : least) / ready.item_cost;
-  if (!work.lanes.interruptible()) {
+    items = (stops ? kFirstShare : least) / ready.item_cost;
+  if (!stops) {
     // A few items show whether the plan was right.
     if (ready.optimistic && ready.cost().amount > Millis(work.shortest) * kLongestCall)
       items = least / ready.item_cost;
@@ -46,11 +46,12 @@ int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready
     const float calls = job.has_baseline() ? std::ceil(ready.cost() / longest) : 1;
     items = std::min(items, static_cast<float>(ready.items) / calls);
   }
+  if (items >= static_cast<float>(ready.items)) return ready.items;
   return static_cast<int>(std::clamp(std::ceil(items), 1.F, static_cast<float>(ready.items)));
 }
 
 // Until when the host will have nothing to send for a job whose call `ends` then.
-Time QuietUntil(Time ends, const Job& job) {
+[[gnu::always_inline]] inline Time QuietUntil(Time ends, const Job& job) {
   const WriteTimes& times = job.write_times();
   const Time latest = job.has_baseline() ? job.due() - 2 * times.pulse : times.baseline_by;
   const Time ready = ends + FromMillis(job.Left().amount * kOverrun);
@@ -61,9 +62,11 @@ Time QuietUntil(Time ends, const Job& job) {
 Time TryRun(Time now, const Workload& work, Job& job) {
   const Job::Ready ready = job.ready().value_or(Job::Ready{});
   const bool optional = job.has_baseline();
-  int items = ItemsToTake(now, work, job, ready);
+  const bool stops = work.lanes.interruptible();
+  const Compute fixed = work.paces.Fixed(ready.scorer);
+  int items = ItemsToTake(now, work, job, ready, fixed, stops);
   const Duration mean = FromMillis(ready.item_cost.amount * static_cast<float>(items)) + Duration(1);
-  const MeteredLanes::Wish wish{.fixed = FromMillis(work.paces.Fixed(ready.scorer).amount),
+  const MeteredLanes::Wish wish{.fixed = FromMillis(fixed.amount),
                                 .items = mean,
                                 .item = FromMillis(ready.item_cost.amount) + Duration(1),
                                 .optional = optional,
@@ -76,14 +79,14 @@ Time TryRun(Time now, const Workload& work, Job& job) {
   MeteredLanes::Permit permit = work.lanes.Ask(now, wish);
   if (!permit) return permit.start;
   if (!work.Open(job)) return now;
-  if (!optional && work.lanes.interruptible()) {
+  if (!optional && stops) {
     // A slow baseline shows what it costs while there is still time to serve it elsewhere.
     const Duration longest = ready.optimistic && ready.untried ? FromMillis(RequestCosts::ShortCall().amount)
                                                                : Rhythm::For(work.shortest).patience;
     permit.items = std::min(permit.items, longest);
     permit.limit = std::min(permit.limit, longest);
   }
-  if (!work.lanes.interruptible()) {
+  if (!stops) {
     if (permit.items < wish.items) items = static_cast<int>(Compute{Millis(permit.items)} / ready.item_cost);
     const float within_bound = Compute{Millis(permit.bound)} / ready.item_bound;
     if (within_bound < static_cast<float>(items)) {
@@ -92,17 +95,14 @@ Time TryRun(Time now, const Workload& work, Job& job) {
     }
     items = std::max(items, 1);
   }
-  const Duration expected = wish.fixed + permit.items;
-  MeteredLanes::Running running{{{job.shared_from_this(), job.Take(items, optional), optional}},
-                                ready.scorer,
-                                permit.start,
-                                expected,
-                                permit.limit,
-                                wish.item};
-  running.bound = wish.fixed + FromMillis(ready.item_bound.amount * static_cast<float>(items));
-  const Time ends = permit.start + expected;
-  work.lanes.Run(now, permit.payers, std::move(running));
-  work.lanes.ExpectQuiet(permit.payers.front(), QuietUntil(ends, job) - ends);
+  MeteredLanes::Running& call = work.lanes.Prepare(permit, ready.scorer);
+  call.parts.push_back({job.Share(), job.Take(items, optional), optional});
+  call.expected = wish.fixed + permit.items;
+  call.item = wish.item;
+  call.bound = wish.fixed + FromMillis(ready.item_bound.amount * static_cast<float>(items));
+  const Time ends = permit.start + call.expected;
+  work.lanes.Run(now, permit.lane);
+  work.lanes.ExpectQuiet(permit.lane, QuietUntil(ends, job) - ends);
   return now;
 }
 
@@ -160,13 +160,15 @@ Time StartCalls(Time now, const Workload& work) {
   Time quiet_until = kNever;
   Time ready = now;
   work.jobs.Update();
+  // Starting baselines makes no call yield.
+  const bool preempts = lanes.AnyYields();
   for (Job* job : work.jobs.baselines()) {
-    if (waiting == lanes.count()) break;
     // Later work may pass a job that waits for its own calls, but not one that waits for the meter.
     while (ready == now && lanes.AnyIdle() && job->MayRun()) ready = TryRun(now, work, *job);
     if (job->MayRun() && ready != kNever) {
-      ++waiting;
+      if (!preempts) return ready > now ? ready : kNever;
       quiet_until = std::min(quiet_until, QuietUntil(now, *job));
+      if (++waiting == lanes.count()) break;
     }
     if (ready == kNever) ready = now;
     if (ready > now) break;

@@ -84,6 +84,8 @@ class Job : public std::enable_shared_from_this<Job> {
   Time due() const { return due_; }
   Time baseline_due() const { return due_ + reserved(); }
   const Rank& rank() const { return listing_.rank; }
+  // While it is queued.
+  JobPtr Share() const { return listing_.self; }
   bool queued() const { return listing_.tally != nullptr; }
   // A `busy` host has several requests in each period of writes.
   void Arrive(Time now, bool busy) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <span>
 
 namespace tariff {
@@ -40,9 +39,8 @@ constexpr Duration kLongestRepayment = std::chrono::seconds(10);
 constexpr Duration kRoomStep = FromMillis(4);
 constexpr Duration kRoomRetry = FromMillis(10);
 constexpr Duration kLeaseRetry = FromMillis(50);
-// The duty is that of about this long, and a lane's worth of such a stall at most counts from one call.
+// The duty is that of about this long.
 constexpr float kDutyMemoryMs = 300;
-constexpr float kLongestStallMs = 30;
 // A pass over the pacers takes about a hundredth of this for each lane.
 constexpr Duration kDebtsStandForEachLane{4};
 
@@ -65,7 +63,9 @@ Time WhenSoMany(int count, std::span<Time> times) {
   return times[count - 1];
 }
 
-Duration PartOf(Duration whole, int payers) { return (whole + Duration(payers - 1)) / payers; }
+Duration PartOf(Duration whole, int payers) {
+  return payers == 1 ? whole : (whole + Duration(payers - 1)) / payers;
+}
 
 MeteredLanes::Wish PartOf(MeteredLanes::Wish wish, int payers) {
   for (Duration* length : {&wish.fixed, &wish.items, &wish.item, &wish.baselines})
@@ -75,8 +75,14 @@ MeteredLanes::Wish PartOf(MeteredLanes::Wish wish, int payers) {
 
 }  // namespace
 
-MeteredLanes::MeteredLanes(Lanes& lanes) : lanes_(lanes), states_(lanes.count()), idle_(lanes.count()) {
-  std::iota(idle_.begin(), idle_.end(), 0);
+MeteredLanes::ByAllowance::ByAllowance(double allowance, int lanes)
+    : width(static_cast<int>(std::ceil(allowance * lanes / kBusiest))),
+      longest_run(LongestRun(allowance, kOptionalLimit)),
+      spare(Times(kWindow, kSpareShare * allowance)),
+      window(Times(kWindow, kWindowLimit * allowance)) {}
+
+MeteredLanes::MeteredLanes(Lanes& lanes) : lanes_(lanes), count_(lanes.count()), states_(count_), spans_(count_) {
+  for (int lane = 0; lane < count_; ++lane) idle_.Insert(lane);
 }
 
 void MeteredLanes::Open(Time opens_at) {
@@ -92,11 +98,11 @@ void MeteredLanes::SetAllowance(Time now, double allowance) {
     fell_at_ = now;
   }
   if (std::exchange(allowance_, allowance) != allowance) changed_at_ = now;
+  by_allowance_ = {allowance, count()};
   for (int lane = 0; lane < count(); ++lane) {
     State& state = states_[lane];
     // Not even a baseline may run on past what a window can now hold.
-    if (state.running &&
-        state.running->limit / std::ssize(state.payers) > Times(kWindow, kWindowLimit * allowance))
+    if (state.running && state.call.limit / state.payers() > by_allowance_.window)
       Interrupt(now, lane);
     // What still runs after the lapse is the end of a call that a pause held up.
     if (state.idle() || Lapsed(now) || allowance > state.window.allowance())
@@ -141,6 +147,7 @@ bool MeteredLanes::HasRoom(Time now, Duration length) {
 }
 
 std::shared_ptr<const Job> MeteredLanes::Holder() const {
+  if (held_.job.expired()) return nullptr;
   std::shared_ptr<const Job> job = held_.job.lock();
   return job != nullptr && !job->costs().Tried(held_.scorer) ? job : nullptr;
 }
@@ -151,10 +158,10 @@ bool MeteredLanes::RoomBeside(Time now, const Job& holder, Duration held, Durati
   absl::InlinedVector<std::pair<Duration, Duration>, 8> runs{{{}, held}, {{}, length}};
   for (const State& state : states_) {
     if (!state.running) continue;
-    const Duration from = state.running->start - now;
-    const bool holds = state.running->parts.front().job.get() == &holder;
+    const Duration from = state.call.start - now;
+    const bool holds = state.call.parts.front().job.get() == &holder;
     if (holds) runs.front() = {from, from + held};
-    if (!holds) runs.emplace_back(from, from + state.running->limit);
+    if (!holds) runs.emplace_back(from, from + state.call.limit);
   }
   const Duration limit = Times(kWindow, kWindowLimit * allowance_ * count());
   for (Duration ahead{}; ahead <= kWindow; ahead += kRoomStep) {
@@ -194,9 +201,10 @@ Time MeteredLanes::OverdueAt(const Running& running) const {
   return running.start + std::max(usual, running.limit + tolerance_.At(running.start));
 }
 
-Duration MeteredLanes::RoomForBound(Time now, const State& state, const Wish& wish, Duration run) {
-  const Duration most = BoundRoom::Most(allowance_);
+inline Duration MeteredLanes::RoomForBound(Time now, const State& state, const Wish& wish, Duration run) {
   Duration room = wish.optional ? bound_room_.Reserve(now) : Duration::zero();
+  if (room == Duration::zero() && std::max(wish.bound_times, wish.worst_times) <= kOverrun) return room;
+  const Duration most = BoundRoom::Most(allowance_);
   // A fair call spends as much on its items as on itself.
   const Duration fair_items = std::min(wish.items, wish.fixed);
   if (wish.worst_times > kOverrun) {
@@ -226,20 +234,23 @@ Duration MeteredLanes::ItemsAtWorst(Time now, State& state, const Wish& wish, in
 
 MeteredLanes::Permit MeteredLanes::AskLane(Time now, int lane, const Wish& wish, int payers) {
   State& state = states_[lane];
+  const bool stops = interruptible();
+  const bool shared = !stops && batch_items() > 0;
   const Duration least_run = PartOf(kLeastRun, payers);
   const Duration length = wish.fixed + wish.items;
   // Slivers cost a wake-up or a call each, so a call waits for room for a fair run, and always for a slow
   // item.
-  const Duration fair = std::min(kItemsForFixed * wish.fixed, Times(kWindow, kSpareShare * allowance_));
+  const Duration fair = std::min(kItemsForFixed * wish.fixed, by_allowance_.spare);
   const Duration run = std::min(wish.items, least_run + fair);
-  const Duration least = wish.fixed + std::max(interruptible() ? run : Times(run, kOverrun) + Duration(2),
+  const Duration least = wish.fixed + std::max(stops ? run : Times(run, kOverrun) + Duration(2),
                                                Times(wish.item, kOverrun));
   Time fits = state.window.WhenFits(now, Limit(wish.optional), least);
   const double slowdown = headroom_.Slowdown(now, wish.optional);
+  Duration shortest{};
+  if (slowdown > 1) {
   // Were this a share of what is left, a stage would end in ever thinner calls.
   const Duration thinnest = wish.optional ? Times(least_run + fair, 1 / kOverrun) : run;
-  const Duration shortest = std::max(std::min({run, thinnest, headroom_.longest_call() / payers}), wish.item);
-  if (slowdown > 1) {
+  shortest = std::max(std::min({run, thinnest, headroom_.longest_call() / payers}), wish.item);
     const Duration room = headroom_.Room(now, wish.fixed + shortest, wish.optional);
     // Older spend leaves during so long a run, so its room may come far sooner than WhenFits says.
     const Time again = wish.optional ? kNever : now + kRoomRetry;
@@ -248,7 +259,7 @@ MeteredLanes::Permit MeteredLanes::AskLane(Time now, int lane, const Wish& wish,
   if (const Duration room = RoomForBound(now, state, wish, run); room > least)
     fits = std::max(fits, state.window.WhenFits(now, kWindowLimit, room));
   const Time start = wish.optional ? std::max(state.pacer.WhenReady(now, length), RepaidAt(state)) : now;
-  if (fits > now || start > now + (interruptible() ? kLongestRest : Duration::zero())) {
+  if (fits > now || start > now + (stops ? kLongestRest : Duration::zero())) {
     return {.start = std::max(fits, start)};
   }
   const Duration leased = state.window.PaidBy(start, lapse_);
@@ -260,17 +271,17 @@ MeteredLanes::Permit MeteredLanes::AskLane(Time now, int lane, const Wish& wish,
   Duration wanted = std::max(least, wish.fixed + Times(wish.items, kOverrun) + least_run);
   if (wish.optional) {
     const Duration paced = std::max(least, state.pacer.Longest(start, wanted) + length / 4);
-    wanted = interruptible() ? paced : std::min(wanted, Times(paced, kOverrun));
+    wanted = stops ? paced : std::min(wanted, Times(paced, kOverrun));
   }
   const Duration limit = std::min(leased, state.window.Longest(now, Limit(wish.optional), wanted));
-  Duration items = interruptible() ? limit : Times(limit - wish.fixed, 1 / kOverrun);
+  Duration items = stops ? limit : Times(limit - wish.fixed, 1 / kOverrun);
   if (slowdown > 1) {
     const Duration room = state.window.Longest(now, kWindowLimit, Times(length, slowdown) + least_run);
     // A shared call can leave requests for the next.
-    const Duration fewest = batch_items() > 0 ? std::min(shortest, least_run) : shortest;
+    const Duration fewest = shared ? std::min(shortest, least_run) : shortest;
     items = std::min(items, std::max(fewest, Times(room, 1 / slowdown) - wish.fixed));
   }
-  if (batch_items() > 0) items = std::min(items, headroom_.LongestShared(now) / payers);
+  if (shared) items = std::min(items, headroom_.LongestShared(now) / payers);
   if (wish.worst_times > kOverrun) items = std::min(items, ItemsAtWorst(now, state, wish, payers));
   float places = Permit().places;
   if (const double times = slow_spell_.Times(wish.scorer, wish.exact_item); times > 1) {
@@ -280,17 +291,21 @@ MeteredLanes::Permit MeteredLanes::AskLane(Time now, int lane, const Wish& wish,
   }
   items = std::min(wish.items, items);
   // An interruptible lane stops at its limit, whatever its items take.
-  const bool bounded = wish.bound_times > kOverrun && !interruptible();
-  const Duration whole = wish.fixed + Times(wish.items, std::max(wish.bound_times, kOverrun)) + least_run;
-  const Duration bound =
-      bounded ? state.window.Longest(now, kWindowLimit, whole) - wish.fixed : Duration::max();
-  return {{lane}, start, items, limit, bound, places};
+  Duration bound = Duration::max();
+  if (wish.bound_times > kOverrun && !stops) {
+    const Duration whole = wish.fixed + Times(wish.items, wish.bound_times) + least_run;
+    bound = state.window.Longest(now, kWindowLimit, whole) - wish.fixed;
+  }
+  return {lane, start, items, limit, bound, places};
 }
 
-int MeteredLanes::PayersFor(Time now, Duration room, int free) const {
-  const Duration most = LongestRun(allowance_, kOptionalLimit);
-  if (kCallsInHand * room <= most || allowance_ <= 0) return 1;
-  const double needed = Micros(room) / std::max(Micros(most), 1.0);
+inline int MeteredLanes::PayersFor(Time now, Duration room, int free) const {
+  const bool one = kCallsInHand * room <= by_allowance_.longest_run || allowance_ <= 0;
+  return one ? 1 : SeveralPayersFor(now, room, free);
+}
+
+int MeteredLanes::SeveralPayersFor(Time now, Duration room, int free) const {
+  const double needed = Micros(room) / std::max(Micros(by_allowance_.longest_run), 1.0);
   // Beyond what it needs, it leaves lanes for as many calls at once as spend the allowance.
   const int working = std::max(Working(now), 1);
   const int spared = std::min(working / std::max(Width(now), 1), free);
@@ -304,31 +319,42 @@ MeteredLanes::Permit MeteredLanes::AskLanes(Time now, int first, const Wish& wis
       wish.fixed + Times(std::max(wish.item, std::min(wish.items, wish.fixed + kLeastRun)), kOverrun);
   if (!wish.optional) baseline_room_ = least;
   // Optional work borrows none of the lanes that a baseline would need.
-  const int free =
-      static_cast<int>(idle_.size()) - (wish.optional ? PayersFor(now, baseline_room_, count() / 2) : 0);
+  const int free = idle_.size() - (wish.optional ? PayersFor(now, baseline_room_, count() / 2) : 0);
   const int payers = PayersFor(now, least, free);
-  if (payers > std::max(free, 1)) return {};
+  if (payers > std::max(free, 1) || idle_.empty()) return {};
+  other_payers_.clear();
+  if (payers > 1) return AskSeveralLanes(now, first, wish, payers, least);
+  Permit permit = AskLane(now, first, wish, 1);
+  for (int lane = idle_.After(first); !permit && lane != first; lane = idle_.After(lane)) {
+    const Time soonest = permit.start;
+    permit = AskLane(now, lane, wish, 1);
+    if (!permit) permit.start = std::min(permit.start, soonest);
+  }
+  return permit;
+}
+
+MeteredLanes::Permit MeteredLanes::AskSeveralLanes(Time now, int first, const Wish& wish, int payers,
+                                                   Duration least) {
   const Wish part = PartOf(wish, payers);
-  Permit all{{}, now, Duration::max(), Duration::max(), Duration::max()};
+  Permit all{-1, now, Duration::max(), Duration::max(), Duration::max()};
   absl::InlinedVector<Time, 16> retries;
-  const auto from = static_cast<size_t>(std::ranges::lower_bound(idle_, first) - idle_.begin());
-  for (size_t offset = 0; offset < idle_.size() && std::ssize(all.payers) < payers; ++offset) {
-    const int lane = idle_[(from + offset) % idle_.size()];
-    Permit permit = AskLane(now, lane, part, payers);
+  int lacking = payers;
+  for (int asked = 0, lane = first; asked < idle_.size() && lacking > 0; ++asked, lane = idle_.After(lane)) {
+    const Permit permit = AskLane(now, lane, part, payers);
     if (!permit) {
       retries.push_back(permit.start);
       continue;
     }
-    if (payers == 1) return permit;
-    all.payers.push_back(lane);
+    if (all) other_payers_.push_back(lane);
+    if (!all) all.lane = lane;
+    --lacking;
     all.start = std::max(all.start, permit.start);
     all.items = std::min({all.items, permit.items * payers, wish.items});
     all.limit = std::min(all.limit, permit.limit * payers);
     all.places = std::min(all.places, permit.places * static_cast<float>(payers));
     if (permit.bound != Duration::max()) all.bound = std::min(all.bound, permit.bound * payers);
   }
-  if (const int lacking = payers - static_cast<int>(all.payers.size()); lacking > 0)
-    return {.start = WhenSoMany(lacking, retries)};
+  if (lacking > 0) return {.start = WhenSoMany(lacking, retries)};
   // Several lanes may pay for a call sooner than it ends, which must be within the lease too.
   if (all.start + least > lapse_) {
     wish_ = std::max(wish_, all.start + least);
@@ -359,7 +385,7 @@ std::optional<Duration> MeteredLanes::RoomAfterOverrun(Time now) const {
   for (const State& state : states_) {
     spent += state.window.Spent(now);
     if (state.running)
-      spent += std::clamp(now - state.running->start + again, state.running->expected, kWindow);
+      spent += std::clamp(now - state.call.start + again, state.call.expected, kWindow);
   }
   return Times(Allowed(now), kWindowLimit) - spent;
 }
@@ -370,10 +396,6 @@ bool MeteredLanes::Overspent(Time now) const {
   return spent > Times(Allowed(now), kPromisedLimit);
 }
 
-int MeteredLanes::Width(Time now) const {
-  return std::min(Working(now), static_cast<int>(std::ceil(allowance_ * count() / kBusiest)));
-}
-
 MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
   if (wish.optional && !MayAddOptional(now)) return {};
   // However long their items take, so few lanes cannot pass the allowance.
@@ -381,17 +403,17 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
       Busy(now) + 1 > std::max(allowance_ * count(), 1.0))
     return {.start = slowed_at_ + kOverrunRepeats};
   // The headroom covers one lane more than optional work may have.
-  if (!interruptible() && Busy(now) > Width(now) && now < headroom_.BaselinesWaitUntil())
+  if (Busy(now) > Width(now) && now < headroom_.BaselinesWaitUntil() && !interruptible())
     return {.start = headroom_.BaselinesWaitUntil()};
   // The lane with the most in hand, so that the lanes spend alike. One that is awake has a head start.
   int best = latest_;
   Compute most = states_[best].pacer.Balance(now) + kAwake * static_cast<float>(allowance_);
-  for (const int lane : idle_) {
+  idle_.ForEach([&](int lane) {
     const Compute balance = states_[lane].pacer.Balance(now);
     if (!states_[best].idle() || balance > most) std::tie(best, most) = std::pair(lane, balance);
-  }
-  Permit permit = AskLanes(now, best, wish);
-  if (!permit) return permit;
+  });
+  const Permit permit = AskLanes(now, best, wish);
+  if (!permit || (!MayOverrun(now) && held_.job.expired())) return permit;
   const Duration length = wish.fixed + permit.items;
   const std::shared_ptr<const Job> holder = Holder();
   const bool room = length <= RoomAfterOverrun(now).value_or(length) &&
@@ -400,67 +422,95 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
   return permit;
 }
 
-void MeteredLanes::Run(Time now, const Payers& payers, Running running) {
-  const int lane = payers.front();
+inline Call MeteredLanes::CallOf(Running& running) {
   Call call{running.scorer, {}, running.start, running.limit};
   // A lane may put any time past the limit down to a pause of the process, and not charge it.
-  if (!interruptible()) call.limit = std::max(call.limit, running.bound);
-  call.batches.reserve(running.parts.size());
-  for (const Part& part : running.parts) call.batches.push_back(part.batch);
-  if (running.parts.front().job == Holder()) call.stated = held_.length;
-  if (running.parts.back().optional) headroom_.OnOptionalCall(now);
-  const Span span{lane, running.optional(), running.start, running.expected, running.start + running.limit};
-  spans_.insert(std::ranges::lower_bound(spans_, lane, {}, &Span::lane), span);
-  for (const int payer : payers) {
-    idle_.erase(std::ranges::lower_bound(idle_, payer));
-    states_[payer].pays_from = running.start;
-    states_[payer].pays = running.expected / std::ssize(payers);
-  }
-  states_[lane].payers = payers;
-  first_limit_ = std::min(first_limit_, span.limit);
-  states_[lane].running = std::move(running);
-  lanes_.Run(now, lane, std::move(call));
+  if (running.bound > call.limit && !interruptible()) call.limit = running.bound;
+  if (running.parts.size() > 1) call.batches.reserve(running.parts.size());
+  for (Part& part : running.parts) call.batches.push_back(std::move(part.batch));
+  if (!held_.job.expired() && running.parts.front().job == Holder()) call.stated = held_.length;
+  return call;
 }
 
-void MeteredLanes::Charge(State& state, const BatchResult& first, Duration took, int payers) const {
+inline void MeteredLanes::Pay(int lane, Time from, Duration part) {
+  idle_.Erase(lane);
+  states_[lane].pays_from = from;
+  states_[lane].pays = part;
+}
+
+void MeteredLanes::Run(Time now, int lane) {
+  State& state = states_[lane];
+  Running& call = state.call;
+  state.running = true;
+  state.interrupted = false;
+  if (call.parts.back().optional) headroom_.OnOptionalCall(now);
+  spans_[lane] = {call.start, call.expected, call.start + call.limit, call.optional()};
+  running_.Insert(lane);
+  if (call.optional()) yielding_.Insert(lane);
+  Duration part = call.expected;
+  if (!other_payers_.empty()) {
+    state.other_payers = other_payers_;
+    part /= state.payers();
+    for (const int payer : other_payers_) Pay(payer, call.start, part);
+  }
+  Pay(lane, call.start, part);
+  first_limit_ = std::min(first_limit_, spans_[lane].limit);
+  committed_.at = kNever;
+  lanes_.Run(now, lane, CallOf(call));
+}
+
+inline void MeteredLanes::Charge(State& state, const BatchResult& first, Duration took, int payers) const {
   const Duration part = PartOf(took, payers);
   // No part leaves its window before the call's end does.
   state.window.Record(first.started, part, first.uncharged + took - part);
   state.pacer.Record(first.started, part);
   state.whole_pacer.Record(first.started, part);
-  NoteOwed(state, first.started, part);
+  if (state.owed != Duration::zero() || part > by_allowance_.window) NoteOwed(state, first.started, part);
 }
 
-std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, const CallResult& result) {
+inline void MeteredLanes::StopPaying(Time now, int lane) {
   State& state = states_[lane];
-  if (!state.running) return std::nullopt;
+  if (state.window.allowance() != allowance_) state.window.SetAllowance(now, allowance_, changed_at_, lapse_);
+  state.window.Tidy(now);
+  state.pays_from = kNever;
+  state.pays = {};
+  idle_.Insert(lane);
+}
+
+const MeteredLanes::Running* MeteredLanes::Finish(Time now, int lane, const CallResult& result) {
+  State& state = states_[lane];
+  if (!std::exchange(state.running, false)) return nullptr;
+  const Running& call = state.call;
+  const BatchResult& first = result.front();
   Duration took{};
   for (const BatchResult& part : result) took += part.took;
   if (took > Duration::zero()) {
-    for (const int payer : state.payers)
-      Charge(states_[payer], result.front(), took, static_cast<int>(state.payers.size()));
-    if (batch_items() > 0) state.busy_pacer.Record(state.running->start, now - state.running->start);
-    NoteDuty(now, now - state.running->start, took);
-    overran_by_ = std::max(took - state.running->limit, Duration::zero());
+    Charge(state, first, took, state.payers());
+    for (const int payer : state.other_payers) Charge(states_[payer], first, took, state.payers());
+    NoteDuty(now, now - call.start, took);
+    overran_by_ = std::max(took - call.limit, Duration::zero());
     if (overran_by_ >= kLeastOverrun) overran_at_ = now;
-    if (!result.front().failed) tolerance_.OnCallEnd(now, overran_by_);
-    if (!interruptible()) NoteOverrun(now, *state.running, took);
-    if (interruptible() && took > kLeastOverrun + state.running->item * result.front().scored * kFarSlower)
+    if (!first.failed) tolerance_.OnCallEnd(now, overran_by_);
+    if (!interruptible()) {
+      if (batch_items() > 0) state.busy_pacer.Record(call.start, now - call.start);
+      NoteOverrun(now, call, took);
+    } else if (took > kLeastOverrun + call.item * first.scored * kFarSlower) {
       slowed_at_ = now;
+    }
   }
-  for (const int payer : state.payers) {
-    states_[payer].window.SetAllowance(now, allowance_, changed_at_, lapse_);
-    states_[payer].pays_from = kNever;
-    states_[payer].pays = {};
-    idle_.insert(std::ranges::lower_bound(idle_, payer), payer);
+  StopPaying(now, lane);
+  for (const int payer : state.other_payers) StopPaying(now, payer);
+  state.other_payers.clear();
+  running_.Erase(lane);
+  if (spans_[lane].optional || state.interrupted) yielding_.Erase(lane);
+  if (spans_[lane].limit == first_limit_) {
+    Time first_limit = kNever;
+    running_.ForEach([&](int other) { first_limit = std::min(first_limit, spans_[other].limit); });
+    first_limit_ = first_limit;
   }
-  spans_.erase(std::ranges::lower_bound(spans_, lane, {}, &Span::lane));
-  if (state.running->start + state.running->limit == first_limit_) {
-    first_limit_ = kNever;
-    for (const Span& span : spans_) first_limit_ = std::min(first_limit_, span.limit);
-  }
+  committed_.at = kNever;
   latest_ = lane;
-  return std::exchange(state.running, std::nullopt);
+  return &call;
 }
 
 void MeteredLanes::NoteOverrun(Time now, const Running& call, Duration took) {
@@ -489,7 +539,7 @@ int MeteredLanes::Repaying(Time now) const {
 
 void MeteredLanes::NoteOwed(State& state, Time start, Duration took) const {
   const Duration left = Times(std::max(RepaidAt(state), start) - start, allowance_);
-  const bool owes = left > Duration::zero() || took > Times(kWindow, kWindowLimit * allowance_);
+  const bool owes = left > Duration::zero() || took > by_allowance_.window;
   state.owed = owes ? left + Times(took, 1 - allowance_) : Duration::zero();
   state.owed_at = start + took;
 }
@@ -502,63 +552,64 @@ void MeteredLanes::NoteDuty(Time now, Duration held, Duration took) {
   stalled_ms_ = stalled_ms_ * kept + std::clamp(Millis(held - took), 0.F, most_ms);
 }
 
-float MeteredLanes::Duty(Time now) const {
-  // Without work to show otherwise, it returns to 1.
-  const float idle_ms = Millis(now - duty_at_) * static_cast<float>(idle_.size());
-  const float took_ms = std::max(took_ms_, kLongestStallMs) + idle_ms;
-  return took_ms / (took_ms + stalled_ms_);
-}
-
 void MeteredLanes::Interrupt(Time now, int lane) {
-  std::optional<Running>& running = states_[lane].running;
-  if (running && interruptible() && !std::exchange(running->interrupted, true)) lanes_.Interrupt(now, lane);
+  State& state = states_[lane];
+  if (!state.running || state.interrupted || !interruptible()) return;
+  state.interrupted = true;
+  if (!spans_[lane].optional) yielding_.Insert(lane);
+  lanes_.Interrupt(now, lane);
 }
 
 bool MeteredLanes::Preempt(Time now, int wanted, Time soon, Duration quiet) {
-  const auto leaving = [&](const Span& span) {
+  const auto leaving = [&](int lane) {
     // One that is overdue may go on for any time.
-    const Time ends = span.start + span.expected;
-    return (span.optional && ends > now && ends <= soon) || states_[span.lane].running->interrupted;
+    const Time ends = spans_[lane].start + spans_[lane].expected;
+    return (ends > now && ends <= soon) || states_[lane].interrupted;
   };
   bool spared = false;
-  for (const Span& span : spans_) {
-    if (!leaving(span)) continue;
-    spared = spared || !states_[span.lane].running->interrupted;
-    lanes_.ExpectQuiet(span.lane, quiet);
+  int staying = yielding_.size();
+  yielding_.ForEach([&](int lane) {
+    if (!leaving(lane)) return;
+    spared = spared || !states_[lane].interrupted;
+    lanes_.ExpectQuiet(lane, quiet);
     --wanted;
-  }
-  for (auto span = spans_.begin(); span != spans_.end() && wanted > 0; ++span) {
-    if (!span->optional || leaving(*span)) continue;
-    Interrupt(now, span->lane);
-    lanes_.ExpectQuiet(span->lane, quiet);
+    --staying;
+  });
+  if (wanted <= 0 || staying == 0) return spared;
+  yielding_.ForEach([&](int lane) {
+    if (wanted <= 0 || leaving(lane)) return;
+    Interrupt(now, lane);
+    lanes_.ExpectQuiet(lane, quiet);
     --wanted;
-  }
+  });
   return spared;
 }
 
 void MeteredLanes::Interrupt(Time now, const Job& job) {
-  for (int lane = 0; lane < count() && job.on_a_lane(); ++lane) {
-    const std::optional<Running>& running = states_[lane].running;
-    if (running && running->parts.front().job.get() == &job) Interrupt(now, lane);
-  }
+  if (!job.on_a_lane()) return;
+  running_.ForEach([&](int lane) {
+    if (states_[lane].call.parts.front().job.get() == &job) Interrupt(now, lane);
+  });
 }
 
-Compute MeteredLanes::Committed(Time now, bool unyielding_only) const {
-  const bool skip_optional = unyielding_only && interruptible();
+void MeteredLanes::SumCommitted(Time now) const {
   const float duty = Duty(now);
-  Duration left{};
-  for (const Span& span : spans_) {
-    const Duration expected = skip_optional && span.optional ? Duration::zero() : span.expected;
-    left += std::clamp(expected - Times(now - span.start, duty), {}, expected);
-  }
-  return {Millis(left)};
+  Duration all{};
+  Duration baselines{};
+  running_.ForEach([&](int lane) {
+    const Span& span = spans_[lane];
+    const Duration left = std::clamp(span.expected - Times(now - span.start, duty), {}, span.expected);
+    all += left;
+    baselines += span.optional ? Duration::zero() : left;
+  });
+  committed_ = {now, {Millis(all)}, {Millis(interruptible() ? baselines : all)}};
 }
 
 Duration MeteredLanes::Unstoppable(Time now) const {
   Duration left{};
   for (const State& state : states_) {
     if (state.running && !interruptible())
-      left = std::max(left, state.running->start + state.running->limit - now);
+      left = std::max(left, state.call.start + state.call.limit - now);
   }
   return left;
 }
@@ -566,7 +617,7 @@ Duration MeteredLanes::Unstoppable(Time now) const {
 Duration MeteredLanes::Occupied(Time now) const {
   if (interruptible() || AnyIdle()) return {};
   Time free_at = kNever;
-  for (const Span& span : spans_) free_at = std::min(free_at, span.start + span.expected);
+  running_.ForEach([&](int lane) { free_at = std::min(free_at, spans_[lane].start + spans_[lane].expected); });
   return std::max(free_at - now, Duration::zero());
 }
 
@@ -574,11 +625,12 @@ Time MeteredLanes::FreeAgainAt(Time now, Duration length) const {
   if (Busy(now) + 1 < Width(now)) return now;
   const float duty = Duty(now);
   Time free_at = now + length;
-  for (const Span& span : spans_) {
+  running_.ForEach([&](int lane) {
+    const Span& span = spans_[lane];
     // One that is overdue may go on for any time.
     if (const Time ends = span.start + Times(span.expected, 1 / duty); ends > now || span.limit > now)
       free_at = std::min(free_at, std::max(ends, now));
-  }
+  });
   return free_at;
 }
 
@@ -601,8 +653,16 @@ Compute MeteredLanes::ForBaselines(Time now, Duration span, Compute enough) {
   return {Millis(available)};
 }
 
-Compute MeteredLanes::ByClock(Time now, Duration span) const {
-  return {Millis(span) * static_cast<float>(Working(now))};
+Compute MeteredLanes::SurelyForBaselines(Time now, Duration span, Compute enough) const {
+  Duration available{};
+  if (Working(now) < count()) return {};
+  for (const State& state : states_) {
+    const Time from = state.Metered(now);
+    const Duration room = std::min(state.window.SureRoom(from, kWindowLimit), kWindow);
+    available += std::clamp(room - std::min(now - from, state.pays), Duration::zero(), span);
+    if (Millis(available) > enough.amount) break;
+  }
+  return {Millis(available)};
 }
 
 Compute MeteredLanes::Balance(Time now) const {
@@ -635,13 +695,14 @@ const MeteredLanes::PacerDebts& MeteredLanes::Debts(Time now) const {
 Time MeteredLanes::RestedAt(Time now) const {
   Time rested_at = kNever;
   if (allowance_ <= 0) return rested_at;
-  for (const int lane : idle_)
+  idle_.ForEach([&](int lane) {
     rested_at = std::min(rested_at, now + FromMillis(Deficit(now, states_[lane]).amount / paced()));
+  });
   return rested_at;
 }
 
 Duration MeteredLanes::Blocked(Time now, Duration length) {
-  length += std::min(Times(length, kOverrun - 1), Times(kWindow, kSpareShare * allowance_));
+  length += std::min(Times(length, kOverrun - 1), by_allowance_.spare);
   if (length > RoomBesideHung(now).value_or(length)) return kWindow / 4;
   if (running() > 0) return {};
   const int payers = PayersFor(now, length, count());
@@ -661,15 +722,17 @@ Time MeteredLanes::HungAt(Duration patience, Time by) const {
       static_cast<int>(std::ceil(kWindowLimit * allowance_ * count() - Seconds(kOverrunRepeats))), 1);
   if (AnyIdle() && running() < filling) return kNever;
   // Any such number of calls includes one of the oldest `filling`.
-  const auto young = [&](const Span& span) { return span.start + kWindow > by; };
-  if (AnyIdle() && std::all_of(spans_.begin() + filling - 1, spans_.end(), young)) return kNever;
+  int place = 0;
+  bool young = true;
+  running_.ForEach([&](int lane) { young = young && (++place < filling || spans_[lane].start + kWindow > by); });
+  if (AnyIdle() && young) return kNever;
   Time all_at = kLongAgo;
   absl::InlinedVector<Time, 8> filled_at;
   for (const State& state : states_) {
     if (!state.running) continue;
-    const Time hung_at = OverdueAt(*state.running) + patience;
+    const Time hung_at = OverdueAt(state.call) + patience;
     all_at = std::max(all_at, hung_at);
-    filled_at.push_back(std::max(hung_at, state.running->start + kWindow));
+    filled_at.push_back(std::max(hung_at, state.call.start + kWindow));
   }
   if (filling >= count() || filling > running()) return all_at;
   std::ranges::nth_element(filled_at, filled_at.begin() + filling - 1);
@@ -678,8 +741,8 @@ Time MeteredLanes::HungAt(Duration patience, Time by) const {
 
 bool MeteredLanes::Hangs(Time now, const Job& job, Duration patience) const {
   return std::ranges::any_of(states_, [&](const State& state) {
-    return state.running && now >= OverdueAt(*state.running) + patience &&
-           std::ranges::any_of(state.running->parts,
+    return state.running && now >= OverdueAt(state.call) + patience &&
+           std::ranges::any_of(state.call.parts,
                                [&](const Part& part) { return part.job.get() == &job; });
   });
 }
@@ -687,17 +750,16 @@ bool MeteredLanes::Hangs(Time now, const Job& job, Duration patience) const {
 Duration MeteredLanes::RanFor(Time now, const Job& job) const {
   Duration ran{};
   for (const State& state : states_) {
-    if (state.running && state.running->parts.front().job.get() == &job)
-      ran = std::max(ran, now - state.running->start);
+    if (state.running && state.call.parts.front().job.get() == &job)
+      ran = std::max(ran, now - state.call.start);
   }
   return ran;
 }
 
-int MeteredLanes::Working(Time now) const {
-  if (now - kWindow / 4 < first_limit_) return count();
+int MeteredLanes::CountWorking(Time now) const {
   return static_cast<int>(std::ranges::count_if(states_, [&](const State& state) {
-    return !state.running || now < state.running->start + kWindow / 4 ||
-           now < OverdueAt(*state.running) + kWindow / 4;
+    return !state.running || now < state.call.start + kWindow / 4 ||
+           now < OverdueAt(state.call) + kWindow / 4;
   }));
 }
 

@@ -9,6 +9,7 @@
 #include "tariff/economy/meter.h"
 #include "tariff/host/headroom.h"
 #include "tariff/host/job.h"
+#include "tariff/host/lane_set.h"
 #include "tariff/host/lanes.h"
 #include "tariff/host/tolerance.h"
 
@@ -40,12 +41,10 @@ class MeteredLanes {
     Compute exact_item{};
     ScorerKey scorer{};
   };
-  // The first of them runs the call.
-  using Payers = absl::InlinedVector<int, 4>;
-  // Leave for a call from `start`, with items that are expected to take `items`. Without payers, `start` is
+  // Leave for a call from `start`, with items that are expected to take `items`. Without a lane, `start` is
   // when to ask again: kNever if that depends on a call ending.
   struct Permit {
-    Payers payers{};
+    int lane = -1;
     Time start = kNever;
     Duration items{};
     Duration limit{};
@@ -54,15 +53,16 @@ class MeteredLanes {
     // It holds no more items than this, however cheap their own forecasts are.
     float places = std::numeric_limits<float>::infinity();
 
-    explicit operator bool() const { return !payers.empty(); }
+    explicit operator bool() const { return lane >= 0; }
   };
   struct Part {
-    std::shared_ptr<Job> job;
+    JobPtr job;
+    // Its ranking goes to the lane.
     Batch batch;
     bool optional = false;
   };
   struct Running {
-    absl::InlinedVector<Part, 1> parts;
+    std::vector<Part> parts;
     ScorerKey scorer = 0;
     Time start;
     Duration expected{};
@@ -71,7 +71,6 @@ class MeteredLanes {
     Duration item{};
     // What it takes if each item takes its upper bound.
     Duration bound{};
-    bool interrupted = false;
     // A request may have several parts.
     int requests = 1;
 
@@ -125,30 +124,46 @@ class MeteredLanes {
   double pooled() const { return std::min(allowance_ * count(), 1.0); }
   // When the first allowance leaves room.
   Time usable_from() const { return usable_from_; }
-  int count() const { return static_cast<int>(states_.size()); }
+  int count() const { return count_; }
   bool interruptible() const { return lanes_.interruptible(); }
   bool connected() const { return lanes_.connected(); }
   int batch_items() const { return lanes_.batch_items(); }
   bool AnyIdle() const { return !idle_.empty(); }
   // The most lanes that are busy when optional work starts, that one included and hung ones aside.
-  int Width(Time now) const;
+  int Width(Time now) const { return std::min(Working(now), by_allowance_.width); }
   bool MayAddOptional(Time now) const { return Busy(now) < Width(now); }
 
   Permit Ask(Time now, const Wish& wish);
-  // `running` keeps to what Ask has just permitted.
-  void Run(Time now, const Payers& payers, Running running);
+  // The call that Ask has just permitted, with no parts yet. Its caller fills it within the permit, and may
+  // then Run it.
+  Running& Prepare(const Permit& permit, ScorerKey scorer) {
+    Running& call = states_[permit.lane].call;
+    call.scorer = scorer;
+    call.start = permit.start;
+    call.limit = permit.limit;
+    call.expected = call.item = call.bound = {};
+    call.requests = 1;
+    return call;
+  }
+  void Run(Time now, int lane);
   void ExpectQuiet(int lane, Duration after) { lanes_.ExpectQuiet(lane, after); }
-  // Null if the lane was idle.
-  std::optional<Running> Finish(Time now, int lane, const CallResult& result);
+  // Null if the lane was idle. Otherwise the call holds its jobs until Release, which comes before any Ask.
+  const Running* Finish(Time now, int lane, const CallResult& result);
+  void Release(int lane) { states_[lane].call.parts.clear(); }
 
   // Makes sure that this many lanes are giving up optional work, or will be free by `soon` anyway. What they
   // do next gives nothing to send for `quiet`.
   // Returns whether it has let any finish.
   bool Preempt(Time now, int wanted, Time soon, Duration quiet = {});
+  // Whether Preempt has any call to consider.
+  bool AnyYields() const { return !yielding_.empty(); }
   void Interrupt(Time now, const Job& job);
 
   // Lane time that running calls still need, and the part of it that a baseline cannot push aside.
-  Compute Committed(Time now, bool unyielding_only = false) const;
+  Compute Committed(Time now, bool unyielding_only = false) const {
+    if (now != committed_.at) SumCommitted(now);
+    return unyielding_only ? committed_.unyielding : committed_.all;
+  }
   // How long a call that cannot be stopped may still run, unless it passes its limit.
   Duration Unstoppable(Time now) const;
   // How long until a lane could begin a baseline, as far as its running call goes.
@@ -158,10 +173,17 @@ class MeteredLanes {
   // What baselines could spend in the coming `span`: under the hard limit, or by the clock alone. The first
   // stops counting lanes once it has found more than `enough`.
   Compute ForBaselines(Time now, Duration span, Compute enough);
-  Compute ByClock(Time now, Duration span) const;
+  Compute ByClock(Time now, Duration span) const { return {Millis(span) * static_cast<float>(Working(now))}; }
+  // A lower bound on ForBaselines that is far quicker.
+  Compute SurelyForBaselines(Time now, Duration span, Compute enough) const;
   // The share of the time that calls hold a lane in which they get on. It is under 1 where lanes wait for a
   // processor.
-  float Duty(Time now) const;
+  float Duty(Time now) const {
+    // Without work to show otherwise, it returns to 1.
+    const float idle_ms = Millis(now - duty_at_) * static_cast<float>(idle_.size());
+    const float took_ms = std::max(took_ms_, kLongestStallMs) + idle_ms;
+    return took_ms / (took_ms + stalled_ms_);
+  }
   // The pacers' balance, and when an idle lane's will be full.
   Compute Balance(Time now) const;
   Time RestedAt(Time now) const;
@@ -182,10 +204,13 @@ class MeteredLanes {
   // How long the job's oldest call has run.
   Duration RanFor(Time now, const Job& job) const;
   // Lanes that are not hung, and those that are to do no optional work until they have repaid an overrun.
-  int Working(Time now) const;
+  int Working(Time now) const { return now - kWindow / 4 < first_limit_ ? count() : CountWorking(now); }
   int Repaying(Time now) const;
 
  private:
+  // A lane's worth of this at most counts against the duty from one call.
+  static constexpr float kLongestStallMs = 30;
+
   struct State {
     WindowMeter window;
     Pacer pacer;
@@ -195,9 +220,11 @@ class MeteredLanes {
     // another process. Such lanes may never spend their allowance, and would seem rested however busy they
     // are. It holds nothing back.
     Pacer busy_pacer;
-    // The call on this lane, and its payers.
-    std::optional<Running> running;
-    Payers payers;
+    // The call on this lane while it is `running`, and the other lanes that pay for it.
+    Running call;
+    bool running = false;
+    bool interrupted = false;
+    std::vector<int> other_payers;
     // The start of the call that this lane pays for, or kNever, and its part of the expected time.
     Time pays_from = kNever;
     Duration pays{};
@@ -209,18 +236,35 @@ class MeteredLanes {
     // Its meters know nothing of a running call, so they are asked about the time before it.
     Time Metered(Time now) const { return std::min(now, pays_from); }
     bool idle() const { return pays_from == kNever; }
+    int payers() const { return 1 + static_cast<int>(other_payers.size()); }
   };
 
   // What is asked of every running call on most events, side by side so that a pass is quick.
   struct Span {
-    int lane = 0;
-    bool optional = false;
     Time start;
     Duration expected{};
     Time limit;
+    bool optional = false;
+  };
+  // What follows from the allowance alone.
+  struct ByAllowance {
+    ByAllowance(double allowance, int lanes);
+
+    // Width, if no lane hangs.
+    int width;
+    // Of optional work on a rested lane.
+    Duration longest_run;
+    // Of a lane's window: the most room that a call waits for to have items worth its fixed part, and all.
+    Duration spare;
+    Duration window;
   };
 
-  int running() const { return static_cast<int>(spans_.size()); }
+  int running() const { return running_.size(); }
+  int CountWorking(Time now) const;
+  void SumCommitted(Time now) const;
+  Call CallOf(Running& running);
+  void Pay(int lane, Time from, Duration part);
+  void StopPaying(Time now, int lane);
   // Hung lanes aside.
   int Busy(Time now) const { return running() - (count() - Working(now)); }
   // What the lane lacks of being rested, in lane time.
@@ -231,10 +275,13 @@ class MeteredLanes {
   void Repace(Time now);
   // How many lanes pay for a call that needs this much room. It takes more than are `free` only if it must.
   int PayersFor(Time now, Duration room, int free) const;
+  int SeveralPayersFor(Time now, Duration room, int free) const;
   // For the lane's part of a call that has so many `payers`.
   Permit AskLane(Time now, int lane, const Wish& wish, int payers);
-  // Joins the permits of that many idle lanes, from the `first` on.
+  // Asks the idle lanes in turn, from the `first` on.
   Permit AskLanes(Time now, int first, const Wish& wish);
+  // Joins the permits of so many `payers`, for a call that needs the `least` room.
+  Permit AskSeveralLanes(Time now, int first, const Wish& wish, int payers, Duration least);
   void Charge(State& state, const BatchResult& first, Duration took, int payers) const;
   // What the lane's window must have room for, if the upper bound of a call of `run` asks for more than its
   // mean.
@@ -243,6 +290,7 @@ class MeteredLanes {
   Duration ItemsAtWorst(Time now, State& state, const Wish& wish, int payers);
   // The lane time that the last window was allowed. After a cut, that is more than a window will be.
   Duration Allowed(Time now) const;
+  bool MayOverrun(Time now) const { return now > first_limit_ || now - overran_at_ <= kWindow; }
   // The room that the lanes' windows together have for a call, if one has overrun and this one may too.
   std::optional<Duration> RoomAfterOverrun(Time now) const;
   // The same, only while a lane hangs. Until then it comes back in a moment, and is worth waiting for.
@@ -260,8 +308,10 @@ class MeteredLanes {
   void NoteDuty(Time now, Duration held, Duration took);
 
   Lanes& lanes_;
+  int count_;
   std::vector<State> states_;
   double allowance_ = 0;
+  ByAllowance by_allowance_{0, count_};
   double unsaved_ = 1;
   double for_depth_ = 1;
   struct {
@@ -283,9 +333,21 @@ class MeteredLanes {
   double fell_from_ = 0;
   Time lapse_ = kLongAgo;
   Time wish_ = kLongAgo;
-  // Each lane is in one of these two, unless it pays for another's call. Both are in the order of the lanes.
+  // Each lane is in one of these two, unless it pays for another's call.
+  LaneSet running_{count_};
+  LaneSet idle_{count_};
+  // The running lanes whose calls are optional or interrupted.
+  LaneSet yielding_{count_};
+  // By lane, for those that are running.
   std::vector<Span> spans_;
-  std::vector<int> idle_;
+  // Of the call that Ask last permitted.
+  std::vector<int> other_payers_;
+  // It holds until the time moves, or a call starts or ends.
+  mutable struct {
+    Time at = kNever;
+    Compute all;
+    Compute unyielding;
+  } committed_;
   Time first_limit_ = kNever;
   mutable PacerDebts debts_;
   mutable Time debts_until_ = kLongAgo;

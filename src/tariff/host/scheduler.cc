@@ -196,11 +196,12 @@ Compute Scheduler::Owed(Time now) const {
 }
 
 void Scheduler::OnCallDone(Time now, int lane, const CallResult& result) {
-  const std::optional<MeteredLanes::Running> call = lanes_.Finish(now, lane, result);
-  if (!call) return;
+  const MeteredLanes::Running* call = lanes_.Finish(now, lane, result);
+  if (call == nullptr) return;
   // The matchers must hear that it serves again.
   if (std::exchange(hung_, false)) send_at_ = revived_at_ = now;
   Account(now, *call, result);
+  lanes_.Release(lane);
   Decide(now);
 }
 

@@ -109,11 +109,11 @@ class Filling {
   Filling(const Workload& work, const Queue& queue, const MeteredLanes::Permit& permit, float stretch)
       : work_(work),
         stretch_(stretch),
-        call_{{}, queue.scorer, permit.start, FromMillis(queue.fixed.amount), permit.limit},
+        call_(work.lanes.Prepare(permit, queue.scorer)),
         room_(permit.items),
         most_bound_{Millis(permit.bound) + queue.fixed.amount},
         places_(static_cast<int>(std::clamp<double>(permit.places, 1, work.lanes.batch_items()))) {
-    call_.bound = call_.expected;
+    call_.bound = call_.expected = FromMillis(queue.fixed.amount);
     call_.requests = 0;
   }
 
@@ -154,7 +154,7 @@ class Filling {
       room_ = std::min(room_, FromMillis(standing->slack.amount) / (2 * work_.lanes.count()));
   }
 
-  MeteredLanes::Running Take() && { return std::move(call_); }
+  bool empty() const { return call_.parts.empty(); }
 
  private:
   float Fitting(const Job::Ready& ready) const {
@@ -164,7 +164,7 @@ class Filling {
   }
 
   void Add(Job& job, const Job::Ready& ready, int items, bool optional) {
-    call_.parts.push_back({job.shared_from_this(), job.Take(items, optional), optional});
+    call_.parts.push_back({job.Share(), job.Take(items, optional), optional});
     const Duration expected = call_.parts.back().batch.expected;
     call_.expected += expected;
     call_.item = std::max(call_.item, expected / items);
@@ -175,7 +175,7 @@ class Filling {
 
   const Workload& work_;
   float stretch_;
-  MeteredLanes::Running call_;
+  MeteredLanes::Running& call_;
   Duration room_;
   Compute most_bound_;
   int places_;
@@ -342,8 +342,7 @@ Time Planner::TryRun(std::span<const Waiting> jobs, const Queue& queue, bool wit
     if (!waiting.job->has_baseline() || filling.Offer(waiting, hurries)) filling.TakeAlong(*waiting.job);
     if (waiting.job == pressed) filling.KeepSlackOf(*pressed);
   }
-  MeteredLanes::Running call = std::move(filling).Take();
-  if (!call.parts.empty()) lanes_.Run(now_, permit.payers, std::move(call));
+  if (!filling.empty()) lanes_.Run(now_, permit.lane);
   return now_;
 }
 

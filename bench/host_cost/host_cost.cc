@@ -16,6 +16,7 @@
 #include "lab/layout.h"
 #include "lab/traffic.h"
 #include "tariff/economy/stable_hash.h"
+#include "tariff/frame/messages.h"
 #include "tariff/gateway/estimator.h"
 #include "tariff/host/scheduler.h"
 #include "tariff/mesh/silence.h"
@@ -49,7 +50,7 @@ struct Options {
 };
 
 // So few stay in the cache, as requests that were just read do.
-constexpr size_t kWorks = 509;
+constexpr size_t kRequests = 509;
 // The share of a deadline that the routers leave a host.
 constexpr double kTimeLeft = 0.8;
 constexpr float kHorizon = 0.78F;
@@ -98,7 +99,13 @@ class Bench final : private Scheduler::Listener, private Ledger {
   fennel::Ranker ranker_;
   fennel::EmulatedLanes lanes_;
   Scheduler scheduler_{lanes_, *this, this};
-  std::vector<wire::Work> works_{kWorks};
+  struct Request {
+    wire::Work message;
+    std::string scratch;
+    // It views the other two.
+    frame::Work work;
+  };
+  std::vector<Request> requests_{kRequests};
   Random random_{1};
   Time now_{std::chrono::seconds(100)};
   double next_arrival_us_ = 0;
@@ -131,11 +138,13 @@ Bench::Bench(const Options& options)
   Estimator estimator(&model);
   estimator.Adopt(snapshot_);
   lab::Traffic traffic(scenario, 0);
-  for (wire::Work& work : works_) {
+  for (Request& request : requests_) {
+    wire::Work& work = request.message;
     *work.mutable_request() = lab::ToRankRequest(scenario, traffic.Next().value_or(lab::Request{}));
     work.mutable_request()->set_receipt(!options.score);
     estimator.Estimate(work).IgnoreError();
     work.set_hold_after_us(0);
+    request.work = frame::WorkOf(work, request.scratch);
   }
   const Catalog& catalog = pipeline().catalog();
   scheduler_.pace(pipeline())
@@ -163,12 +172,12 @@ void Bench::RunUntil(Time until) {
 }
 
 void Bench::Admit() {
-  wire::Work& work = works_[++admitted_ % kWorks];
-  work.mutable_request()->set_request_id(admitted_);
+  auto& [message, scratch, work] = requests_[++admitted_ % kRequests];
+  message.mutable_request()->set_request_id(admitted_);
   const Time due = now_ + FromSeconds(Seconds(snapshot_->deadline()) * kTimeLeft);
   const Catalog& catalog = pipeline().catalog();
   auto job = std::make_shared<Job>(Job::Origin{admitted_, admitted_}, due, snapshot_, pipeline(),
-                                   ranker_.Begin(work.request(), catalog).value(), work, catalog.enabled(),
+                                   ranker_.Begin(message.request(), catalog).value(), work, catalog.enabled(),
                                    scheduler_.pace(pipeline()));
   scheduler_.Admit(now_, std::move(job), /*may_bounce=*/admitted_ % 2 == 0, /*trial=*/false);
   held_ += scheduler_.size();
@@ -176,13 +185,14 @@ void Bench::Admit() {
 
 // A stand-in for the matcher, which hears of the load once a turn.
 void Bench::MovePrice() {
-  wire::HostLoad load;
+  frame::HostLoad load;
   scheduler_.Describe(now_, load);
-  for (const float figure : {load.backlog_ms(), load.baseline_ms(), load.tight_ms(), load.blocked_ms()})
+  for (const float figure :
+       {load.backlog.amount, load.baseline_backlog.amount, load.tight_ms, load.blocked_ms})
     Absorb(digest_, std::bit_cast<uint32_t>(figure));
   const float deadline_ms = Millis(snapshot_->deadline());
   const float horizon_ms = kHorizon * deadline_ms * static_cast<float>(options_.lanes * options_.allowance);
-  const float excess = std::min(load.backlog_ms() / horizon_ms, 1.F) - kBacklogTarget;
+  const float excess = std::min(load.backlog.amount / horizon_ms, 1.F) - kBacklogTarget;
   price_ = std::min(price_ * (1 + kPriceGain * excess * Millis(turn_) / deadline_ms), Price{1e4F});
   scheduler_.SetCellPrice(price_, kHorizon);
   scheduler_.AgePace(now_, scheduler_.pace(pipeline()));

@@ -67,7 +67,8 @@ void EmulatedLanes::Run(Time now, int lane, tariff::Call call) {
     result.failed = !batch.ranking->Score(batch.stage, batch.begin, batch.begin + scored).ok();
     if (result.failed) continue;
     result.scored = scored;
-    result.took = RoundUp(scored * (run.item_us + (interruptible_ ? 0 : hardware_.call_us / speed_factor_ / items)));
+    result.took =
+        RoundUp(scored * (run.item_us + (interruptible_ ? 0 : hardware_.call_us / speed_factor_ / items)));
     ends += result.took;
     // The host will have to think again.
     if (scored < batch.size()) quiet_[lane] = Duration::zero();

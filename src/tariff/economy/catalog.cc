@@ -134,7 +134,8 @@ void Catalog::GrowStageTree() {
     const auto first = std::ssize(stage_tree_);
     for (int depth = 0; depth < depth_count(); ++depth) {
       if (std::ssize(depths_[depth].stages) == place + 1)
-        stage_tree_.push_back({depths_[depth].stages[place], place, static_cast<int16_t>(depth), reached[depth]});
+        stage_tree_.push_back(
+            {depths_[depth].stages[place], place, static_cast<int16_t>(depth), reached[depth]});
     }
     for (int depth = 0; depth < depth_count(); ++depth) {
       if (std::ssize(depths_[depth].stages) <= place + 1) continue;
@@ -142,7 +143,8 @@ void Catalog::GrowStageTree() {
       auto node = std::find_if(stage_tree_.begin() + first, stage_tree_.end(), [&](const StageNode& known) {
         return known.parent == reached[depth] && known.stage == stage;
       });
-      if (node == stage_tree_.end()) node = stage_tree_.insert(node, {stage, place, next_number++, reached[depth]});
+      if (node == stage_tree_.end())
+        node = stage_tree_.insert(node, {stage, place, next_number++, reached[depth]});
       reached[depth] = node->number;
     }
   }

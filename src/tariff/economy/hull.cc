@@ -51,7 +51,8 @@ int Steepest(const DepthTable& table, Worth worth_held, Compute cost_held) {
   const float steepest = first[0];
   if (std::bit_cast<int32_t>(steepest) <= kDepthBits) return -1;
   const bool clear = steepest >= std::numeric_limits<float>::min() && second[0] < steepest * kClearlyLess;
-  return clear ? std::bit_cast<int32_t>(steepest) & kDepthBits : SteepestExactly(table, worth_held, cost_held);
+  return clear ? std::bit_cast<int32_t>(steepest) & kDepthBits
+               : SteepestExactly(table, worth_held, cost_held);
 }
 
 }  // namespace

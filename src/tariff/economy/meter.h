@@ -62,7 +62,8 @@ class WindowMeter {
   }
   // The longest run that may start now, up to `at_most`.
   Duration Longest(Time now, double limit, Duration at_most) {
-    return at_most <= SureRoom(now, limit) ? std::max(at_most, Duration::zero()) : FindLongest(now, limit, at_most);
+    return at_most <= SureRoom(now, limit) ? std::max(at_most, Duration::zero())
+                                           : FindLongest(now, limit, at_most);
   }
   // A time, not before `now`, at which a run of `length` may start.
   Time WhenFits(Time now, double limit, Duration length) {

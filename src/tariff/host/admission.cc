@@ -34,7 +34,8 @@ Job* LeastWorthDepth(std::span<Job* const> jobs) {
   for (Job* job : jobs) {
     // One that has yet to be aimed may want the best depth of all.
     const bool aimed = job->done() || job->Left() > Compute{};
-    if (job->has_baseline() && aimed && (least == nullptr || job->YieldLeft() <= least->YieldLeft())) least = job;
+    if (job->has_baseline() && aimed && (least == nullptr || job->YieldLeft() <= least->YieldLeft()))
+      least = job;
   }
   return least;
 }

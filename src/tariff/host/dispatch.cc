@@ -28,7 +28,8 @@ constexpr float kLongestCall = 0.25F;
 constexpr float kOverrun = 1.1F;
 
 // `fixed` is what the call costs by itself, and a lane that `stops` can be interrupted.
-int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready& ready, Compute fixed, bool stops) {
+int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready& ready, Compute fixed,
+                bool stops) {
   const Compute least = kLeastShare + fixed * kSharesOfFixed;
   const Compute time_left{Millis(job.due() - now) * work.lanes.Duty(now)};
   float items = std::max(static_cast<float>(ready.stage_items) / static_cast<float>(work.lanes.count()),

@@ -45,8 +45,9 @@ inline Time AnswerMayWaitUntil(Time ready, const Job& job) {
   if (!job.hold_after() || ready - job.arrived() < *job.hold_after()) return ready;
   const Time baseline_by = job.write_times().baseline_by;
   const bool first_answer = !job.answered() && (ready <= baseline_by || job.done());
-  return std::max(ready, first_answer ? baseline_by
-                                      : job.due() - FromMillis(Millis(job.pipeline().deadline()) * kHeldAnswersLeave));
+  return std::max(ready, first_answer
+                             ? baseline_by
+                             : job.due() - FromMillis(Millis(job.pipeline().deadline()) * kHeldAnswersLeave));
 }
 
 // The write for an answer that would go `at` this time, if it can wait.

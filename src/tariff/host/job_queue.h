@@ -48,7 +48,9 @@ class JobQueue {
   size_t size() const { return all_.size(); }
   bool empty() const { return all_.empty(); }
   // What all jobs have left, of their baselines or in all, on top of `other` work.
-  Compute BaselineLeft(Compute other = {}) const { return Sum<&Job::BaselineLeft>(other, tally_.baseline_left); }
+  Compute BaselineLeft(Compute other = {}) const {
+    return Sum<&Job::BaselineLeft>(other, tally_.baseline_left);
+  }
   Compute Left(Compute other = {}) const { return Sum<&Job::Left>(other, tally_.left); }
 
  private:

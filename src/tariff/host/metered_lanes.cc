@@ -81,7 +81,8 @@ MeteredLanes::ByAllowance::ByAllowance(double allowance, int lanes)
       spare(Times(kWindow, kSpareShare * allowance)),
       window(Times(kWindow, kWindowLimit * allowance)) {}
 
-MeteredLanes::MeteredLanes(Lanes& lanes) : lanes_(lanes), count_(lanes.count()), states_(count_), spans_(count_) {
+MeteredLanes::MeteredLanes(Lanes& lanes)
+    : lanes_(lanes), count_(lanes.count()), states_(count_), spans_(count_) {
   for (int lane = 0; lane < count_; ++lane) idle_.Insert(lane);
 }
 
@@ -102,8 +103,7 @@ void MeteredLanes::SetAllowance(Time now, double allowance) {
   for (int lane = 0; lane < count(); ++lane) {
     State& state = states_[lane];
     // Not even a baseline may run on past what a window can now hold.
-    if (state.running && state.call.limit / state.payers() > by_allowance_.window)
-      Interrupt(now, lane);
+    if (state.running && state.call.limit / state.payers() > by_allowance_.window) Interrupt(now, lane);
     // What still runs after the lapse is the end of a call that a pause held up.
     if (state.idle() || Lapsed(now) || allowance > state.window.allowance())
       state.window.SetAllowance(now, allowance, now, lapse_);
@@ -242,15 +242,15 @@ MeteredLanes::Permit MeteredLanes::AskLane(Time now, int lane, const Wish& wish,
   // item.
   const Duration fair = std::min(kItemsForFixed * wish.fixed, by_allowance_.spare);
   const Duration run = std::min(wish.items, least_run + fair);
-  const Duration least = wish.fixed + std::max(stops ? run : Times(run, kOverrun) + Duration(2),
-                                               Times(wish.item, kOverrun));
+  const Duration least =
+      wish.fixed + std::max(stops ? run : Times(run, kOverrun) + Duration(2), Times(wish.item, kOverrun));
   Time fits = state.window.WhenFits(now, Limit(wish.optional), least);
   const double slowdown = headroom_.Slowdown(now, wish.optional);
   Duration shortest{};
   if (slowdown > 1) {
-  // Were this a share of what is left, a stage would end in ever thinner calls.
-  const Duration thinnest = wish.optional ? Times(least_run + fair, 1 / kOverrun) : run;
-  shortest = std::max(std::min({run, thinnest, headroom_.longest_call() / payers}), wish.item);
+    // Were this a share of what is left, a stage would end in ever thinner calls.
+    const Duration thinnest = wish.optional ? Times(least_run + fair, 1 / kOverrun) : run;
+    shortest = std::max(std::min({run, thinnest, headroom_.longest_call() / payers}), wish.item);
     const Duration room = headroom_.Room(now, wish.fixed + shortest, wish.optional);
     // Older spend leaves during so long a run, so its room may come far sooner than WhenFits says.
     const Time again = wish.optional ? kNever : now + kRoomRetry;
@@ -384,8 +384,7 @@ std::optional<Duration> MeteredLanes::RoomAfterOverrun(Time now) const {
   Duration spent = again;
   for (const State& state : states_) {
     spent += state.window.Spent(now);
-    if (state.running)
-      spent += std::clamp(now - state.call.start + again, state.call.expected, kWindow);
+    if (state.running) spent += std::clamp(now - state.call.start + again, state.call.expected, kWindow);
   }
   return Times(Allowed(now), kWindowLimit) - spent;
 }
@@ -608,8 +607,7 @@ void MeteredLanes::SumCommitted(Time now) const {
 Duration MeteredLanes::Unstoppable(Time now) const {
   Duration left{};
   for (const State& state : states_) {
-    if (state.running && !interruptible())
-      left = std::max(left, state.call.start + state.call.limit - now);
+    if (state.running && !interruptible()) left = std::max(left, state.call.start + state.call.limit - now);
   }
   return left;
 }
@@ -617,7 +615,8 @@ Duration MeteredLanes::Unstoppable(Time now) const {
 Duration MeteredLanes::Occupied(Time now) const {
   if (interruptible() || AnyIdle()) return {};
   Time free_at = kNever;
-  running_.ForEach([&](int lane) { free_at = std::min(free_at, spans_[lane].start + spans_[lane].expected); });
+  running_.ForEach(
+      [&](int lane) { free_at = std::min(free_at, spans_[lane].start + spans_[lane].expected); });
   return std::max(free_at - now, Duration::zero());
 }
 
@@ -724,7 +723,8 @@ Time MeteredLanes::HungAt(Duration patience, Time by) const {
   // Any such number of calls includes one of the oldest `filling`.
   int place = 0;
   bool young = true;
-  running_.ForEach([&](int lane) { young = young && (++place < filling || spans_[lane].start + kWindow > by); });
+  running_.ForEach(
+      [&](int lane) { young = young && (++place < filling || spans_[lane].start + kWindow > by); });
   if (AnyIdle() && young) return kNever;
   Time all_at = kLongAgo;
   absl::InlinedVector<Time, 8> filled_at;
@@ -742,8 +742,7 @@ Time MeteredLanes::HungAt(Duration patience, Time by) const {
 bool MeteredLanes::Hangs(Time now, const Job& job, Duration patience) const {
   return std::ranges::any_of(states_, [&](const State& state) {
     return state.running && now >= OverdueAt(state.call) + patience &&
-           std::ranges::any_of(state.call.parts,
-                               [&](const Part& part) { return part.job.get() == &job; });
+           std::ranges::any_of(state.call.parts, [&](const Part& part) { return part.job.get() == &job; });
   });
 }
 

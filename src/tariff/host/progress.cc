@@ -74,11 +74,12 @@ void Progress::RemainingOfAll(const Catalog& catalog, const Costs& costs, DepthC
     remaining[number] = Plus(before, stage.scorer, items, costs).amount;
   }
   for (; costs.batch_items > 0 && node != end; ++node)
-    remaining[node->number] = Plus({remaining[node->parent]}, node->stage.scorer, node->stage.items, costs).amount;
+    remaining[node->number] =
+        Plus({remaining[node->parent]}, node->stage.scorer, node->stage.items, costs).amount;
   for (; node != end; ++node) {
     const auto [scorer, items] = node->stage;
-    remaining[node->number] =
-        remaining[node->parent] + (costs.call[scorer] + costs.item[scorer] * static_cast<float>(items)).amount;
+    remaining[node->number] = remaining[node->parent] +
+                              (costs.call[scorer] + costs.item[scorer] * static_cast<float>(items)).amount;
   }
   for (; passed != 0; passed &= passed - 1) remaining[std::countr_zero(passed)] = 0;
 }

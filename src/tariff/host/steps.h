@@ -35,7 +35,8 @@ class Steps {
            (whole_ || IsClearlyBelow(hull_.back(), limits.down_to));
   }
   // The steps beyond the `best` depth so far, among the `allowed`. They leave out the cost of the `baseline`.
-  void Build(const Progress::DepthCosts& remaining, Compute baseline, DepthSet allowed, int best, Limits limits);
+  void Build(const Progress::DepthCosts& remaining, Compute baseline, DepthSet allowed, int best,
+             Limits limits);
   const Hull& hull() const { return hull_; }
   // Where so many of the hull's steps lead.
   int DepthAfter(int steps, int best) const { return steps > 0 ? hull_[steps - 1].depth : best; }

@@ -1,7 +1,7 @@
 // What a host's scheduler, meters and emulated lanes cost for each request. It has no network, and its clock
 // is simulated, so its counts repeat. The defaults are one host of scenarios/scale/one_machine.toml.
 //
-//     valgrind --tool=callgrind --toggle-collect='*Measure*' build/bench/host-cost --requests 10000
+//     valgrind --tool=callgrind --toggle-collect='*Measure*' build/bench/scheduler-cost --requests 10000
 //
 // The digest covers every grant, answer, refusal and load. A change that keeps it has changed no decision.
 #include <CLI/CLI.hpp>

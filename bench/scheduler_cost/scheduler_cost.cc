@@ -15,9 +15,8 @@
 #include "fennel/value_model.h"
 #include "lab/layout.h"
 #include "lab/traffic.h"
+#include "tariff/economy/estimate.h"
 #include "tariff/economy/stable_hash.h"
-#include "tariff/frame/messages.h"
-#include "tariff/gateway/estimator.h"
 #include "tariff/host/scheduler.h"
 #include "tariff/mesh/silence.h"
 #include "tariff/policy/succession.h"
@@ -100,9 +99,7 @@ class Bench final : private Scheduler::Listener, private Ledger {
   fennel::EmulatedLanes lanes_;
   Scheduler scheduler_{lanes_, *this, this};
   struct Request {
-    wire::Work message;
-    std::string scratch;
-    // It views the other two.
+    v1::RankRequest message;
     frame::Work work;
   };
   std::vector<Request> requests_{kRequests};
@@ -135,18 +132,18 @@ Bench::Bench(const Options& options)
           .value();
   snapshot_ = Snapshot::Make(FirstState(lab::FirstPolicy(scenario, lab::Layout(scenario)))).value();
   fennel::ValueModel model;
-  Estimator estimator(&model);
-  estimator.Adopt(snapshot_);
-  lab::Traffic traffic(scenario, 0);
-  for (Request& request : requests_) {
-    wire::Work& work = request.message;
-    *work.mutable_request() = lab::ToRankRequest(scenario, traffic.Next().value_or(lab::Request{}));
-    work.mutable_request()->set_receipt(!options.score);
-    estimator.Estimate(work).IgnoreError();
-    work.set_hold_after_us(0);
-    request.work = frame::WorkOf(work, request.scratch);
-  }
   const Catalog& catalog = pipeline().catalog();
+  model.Adopt(catalog);
+  lab::Traffic traffic(scenario, 0);
+  for (auto& [message, work] : requests_) {
+    message = lab::ToRankRequest(scenario, traffic.Next().value_or(lab::Request{}));
+    message.set_receipt(!options.score);
+    MakeBlind(catalog, work.bid);
+    model.Estimate(message, work.bid.gain, work.bid.item_cost_us).IgnoreError();
+    for (const float baseline = work.bid.gain[kBaseline]; float& gain : work.bid.gain) gain -= baseline;
+    work.bid.value = static_cast<float>(message.value());
+    work.terms.hold_after = Duration::zero();
+  }
   scheduler_.pace(pipeline())
       .Adopt(now_, catalog, std::vector<float>(catalog.scorer_count(), static_cast<float>(options.speed)));
   scheduler_.SetTerms(now_, snapshot_->deadline(), snapshot_->deadline(), {});
@@ -172,12 +169,12 @@ void Bench::RunUntil(Time until) {
 }
 
 void Bench::Admit() {
-  auto& [message, scratch, work] = requests_[++admitted_ % kRequests];
-  message.mutable_request()->set_request_id(admitted_);
+  auto& [message, work] = requests_[++admitted_ % kRequests];
+  message.set_request_id(admitted_);
   const Time due = now_ + FromSeconds(Seconds(snapshot_->deadline()) * kTimeLeft);
   const Catalog& catalog = pipeline().catalog();
   auto job = std::make_shared<Job>(Job::Origin{admitted_, admitted_}, due, snapshot_, pipeline(),
-                                   ranker_.Begin(message.request(), catalog).value(), work, catalog.enabled(),
+                                   ranker_.Begin(message, catalog).value(), work, catalog.enabled(),
                                    scheduler_.pace(pipeline()));
   scheduler_.Admit(now_, std::move(job), /*may_bounce=*/admitted_ % 2 == 0, /*trial=*/false);
   held_ += scheduler_.size();

@@ -18,7 +18,7 @@ namespace tariff::lab {
 namespace {
 
 // What one thread sends with time to spare.
-constexpr double kShardRate = 20'000;
+constexpr double kShardRate = 90'000;
 constexpr int kStorePorts = 3;
 
 absl::StatusOr<std::string> Resolve(const std::string& name) {

@@ -6,7 +6,6 @@
 #include "tariff/gateway/gateway.h"
 #include "tariff/mesh/cause.h"
 #include "tariff/mesh/spares.h"
-#include "tariff/net/unread_items.h"
 
 namespace tariff {
 namespace {
@@ -185,7 +184,7 @@ void HttpLink::Send(const wire::Message& message) {
   }
   if (response.has_refusal()) return RespondInJson(503, response);
   if (response.has_answer() && stated_value_) context_.values.Add(product_, *stated_value_);
-  const size_t bytes = response.answer().payload().size() + ItemBytes(response.answer());
+  const size_t bytes = response.answer().payload().size() + sizeof(uint64_t) * response.answer().items_size();
   if (bytes > kSmallResponseBytes && !Reserve(bytes)) return RefuseUnseen(v1::Refusal::TOO_MANY_REQUESTS);
   if (route_ == HttpRoute::kService) return PassOn(response);
   const auto own = std::make_shared<std::pair<v1::RankResponse, std::string>>(response, "");

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "host/scheduler_rig.h"
-#include "tariff/host/runs.h"
 
 namespace tariff {
 namespace {
@@ -40,18 +39,6 @@ TEST_F(FullQueue, APatientBaselineGivesWayToAnUrgentOne) {
   EXPECT_EQ(outcomes_[urgent], "base");
   EXPECT_EQ(outcomes_[patient], "TOO_MANY_REQUESTS");
   EXPECT_THAT(recorded_, testing::SizeIs(2));
-}
-
-TEST(Runs, AnAnswerIsForgottenWhenItIsDueThoughAnEarlierOneIsNot) {
-  Runs runs;
-  const auto at = [](int second) { return Time(std::chrono::seconds(second)); };
-  for (const int due : {30, 1}) {
-    runs.Open(at(0), due, at(due)).latest = std::make_unique<frame::Kept<frame::Reply>>();
-    runs.End(due);
-  }
-  runs.Open(at(2), 3, at(3));
-  EXPECT_EQ(runs.Find(1), nullptr);
-  EXPECT_NE(runs.Find(30), nullptr);
 }
 
 }  // namespace

@@ -284,7 +284,7 @@ void HostRole::Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_
   run->copies.erase(std::remove_if(run->copies.begin(), run->copies.end(), meant), run->copies.end());
   if (!run->copies.empty()) return;
   ++cancels_;
-  runs_.End(key);
+  runs_.End(*run);
   scheduler_.Cancel(now, {key});
 }
 
@@ -377,10 +377,13 @@ void HostRole::OnPeerWork(Time now, Peer& peer, frame::Work& work) {
       return OnMalformed(now, {work.attempt.key}, UnknownProduct(work.request.product), {});
     return Begin(now, peer, *product, work, time_left);
   }
-  if (!run->finished) run->copies.push_back(copy);
+  if (!run->finished()) run->copies.push_back(copy);
   if (run->answered()) {
-    run->latest->provisional = !run->finished;
-    ReplyOnce(now, copy, true, *run->latest);
+    frame::Reply reply = run->latest.Recall();
+    if (reply.outcome.answer) reply.outcome.answer->host = self().name();
+    reply.provisional = !run->finished();
+    reply.load = *run->load;
+    ReplyOnce(now, copy, true, reply);
   }
   // The run may have been waiting for a lease.
   scheduler_.Advance(now);
@@ -475,10 +478,11 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
 void HostRole::Reply(Time now, const Job::Origin& origin, frame::Reply& reply) {
   Runs::Run& run = *runs_.Find(origin.id);
   const bool first = !run.answered();
-  run.latest = reply.outcome.answer ? std::make_unique<frame::Kept<frame::Reply>>(reply) : nullptr;
+  run.latest.Keep(reply);
+  if (run.answered()) run.load = std::make_shared<frame::HostLoad>(*reply.load);
   for (size_t index = 1; index < run.copies.size(); ++index) ReplyOnce(now, run.copies[index], first, reply);
   ReplyOnce(now, run.copies.front(), first, reply);
-  if (!reply.provisional) runs_.End(origin.id);
+  if (!reply.provisional) runs_.End(run);
 }
 
 void HostRole::ReplyOnce(Time now, const Runs::Copy& copy, bool first, frame::Reply& reply) {

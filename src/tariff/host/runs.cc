@@ -3,30 +3,58 @@
 #include <algorithm>
 
 namespace tariff {
+namespace {
+
+// More than one, so that the ring's end moves faster than runs open.
+constexpr int kMostMoves = 2;
+// A ring that is emptier than this by far would only spread its runs over more of the cache.
+constexpr size_t kSparsest = 16;
+
+}  // namespace
 
 Runs::Run& Runs::Open(Time now, uint64_t key, Time due) {
-  for (; !finished_.empty() && finished_.top().first <= now; finished_.pop())
-    runs_.erase(finished_.top().second);
-  return runs_[key] = {.due = due};
+  ++opened_;
+  opened_at_ = now;
+  MakeRoom(due);
+  Run& run = At(next_);
+  run.key_ = key;
+  run.due_ = due;
+  run.ended_after_ = 0;
+  Link(run);
+  return run;
 }
 
-Runs::Run* Runs::Find(uint64_t key) {
-  const auto found = runs_.find(key);
-  return found == runs_.end() ? nullptr : &found->second;
+// Products' deadlines differ. A run that outlasts the new one moves to the front, so that it holds up none.
+void Runs::MakeRoom(Time due) {
+  for (int moves = 0; oldest_ != next_; ++oldest_) {
+    Run& run = At(oldest_);
+    if (Forgotten(run)) {
+      run.latest.Clear();
+      run.load.reset();
+      continue;
+    }
+    if (run.due_ <= due || ++moves > kMostMoves) break;
+    Run& front = At(next_);
+    if (&front != &run) std::swap(front, run);
+    Link(front);
+  }
+  const size_t size = next_ - oldest_;
+  if (size == ring_.size()) return Resize(size * 2);
+  if (size < ring_.size() / kSparsest) Resize(ring_.size() / 2);
 }
 
-void Runs::End(uint64_t key) {
-  Run& run = runs_.at(key);
-  if (!run.answered()) return static_cast<void>(runs_.erase(key));
-  run.finished = true;
-  run.copies.clear();
-  finished_.emplace(run.due, key);
+void Runs::Resize(size_t room) {
+  std::vector<Run> before = std::exchange(ring_, std::vector<Run>(room));
+  const size_t mask = std::exchange(mask_, room - 1);
+  buckets_.assign(room * kBucketsARun, 0);
+  for (const uint64_t end = std::exchange(next_, oldest_); next_ != end;)
+    Link(At(next_) = std::move(before[next_ & mask]));
 }
 
 std::vector<uint64_t> Runs::KeysOn(LinkId link) const {
   std::vector<uint64_t> keys;
-  for (const auto& [key, run] : runs_) {
-    if (std::ranges::count(run.copies, link, &Copy::link) > 0) keys.push_back(key);
+  for (const Run& run : ring_) {
+    if (std::ranges::count(run.copies, link, &Copy::link) > 0) keys.push_back(run.key_);
   }
   std::ranges::sort(keys);
   return keys;

@@ -1,20 +1,21 @@
 #pragma once
 
-#include <functional>
 #include <memory>
-#include <queue>
 #include <utility>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
-#include "tariff/frame/kept.h"
+#include "absl/hash/hash.h"
+#include "tariff/host/kept_answer.h"
 #include "tariff/mesh/role.h"
 
 namespace tariff {
 
-// A host's requests by `Work.key`, so that copies of one share a run. A request is sent again when something
+// A host's requests by their key, so that copies of one share a run. A request is sent again when something
 // is slow, which is when a second run would cost most.
+//
+// Runs are numbered as they open, and lie in a ring. A bucket names its newest run, and each run the one
+// before it. Nothing is ever unlinked: a chain ends at the first number that the ring has passed.
 class Runs {
  public:
   // Where a run's replies go.
@@ -25,31 +26,73 @@ class Runs {
     Duration waited{};
     Duration core_wait{};
   };
-  struct Run {
+  class Run {
+   public:
+    bool answered() const { return !latest.empty(); }
+    bool finished() const { return ended_after_ != 0; }
+
+   private:
+    friend class Runs;
+    uint64_t key_ = 0;
+    uint64_t previous_ = 0;
+    Time due_;
+    // How many runs had opened when it ended, or 0 until then.
+    uint64_t ended_after_ = 0;
+
+   public:
     absl::InlinedVector<Copy, 1> copies;
-    // The reply with its latest answer, if it has one.
-    std::unique_ptr<frame::Kept<frame::Reply>> latest;
-    Time due;
     // As in its `Work`.
     uint64_t affinity = 0;
-    bool finished = false;
-
-    bool answered() const { return latest != nullptr; }
+    KeptAnswer latest;
+    // What went with that answer.
+    std::shared_ptr<const frame::HostLoad> load;
   };
 
-  // The reference holds until the next call of either. A finished run is remembered until it is due.
+  Runs() { Resize(kLeastRoom); }
+
+  // There is no run of this key. A finished run is remembered until another opens after it is due.
+  // References to runs hold until the next Open.
   Run& Open(Time now, uint64_t key, Time due);
-  Run* Find(uint64_t key);
+  Run* Find(uint64_t key) {
+    for (uint64_t number = BucketOf(key); number >= oldest_; number = At(number).previous_) {
+      if (Run& run = At(number); run.key_ == key) return Forgotten(run) ? nullptr : &run;
+    }
+    return nullptr;
+  }
   // Its work has ended. Without an answer, a later copy may try again.
-  void End(uint64_t key);
+  void End(Run& run) {
+    run.ended_after_ = opened_;
+    run.copies.clear();
+  }
   // The keys of the runs that owe replies on the link, in order.
   std::vector<uint64_t> KeysOn(LinkId link) const;
+  // How many runs it has memory for.
+  size_t room() const { return ring_.size(); }
 
  private:
-  absl::flat_hash_map<uint64_t, Run> runs_;
-  // When a finished run is due, and its key. Products' deadlines differ, so they do not finish in that order.
-  using Finished = std::pair<Time, uint64_t>;
-  std::priority_queue<Finished, std::vector<Finished>, std::greater<>> finished_;
+  static constexpr size_t kLeastRoom = 4;
+  // So three of four new keys meet no other run, which would be a cache miss.
+  static constexpr size_t kBucketsARun = 4;
+
+  Run& At(uint64_t number) { return ring_[number & mask_]; }
+  uint64_t& BucketOf(uint64_t key) { return buckets_[absl::Hash<uint64_t>()(key) & (buckets_.size() - 1)]; }
+  bool Forgotten(const Run& run) const {
+    return run.finished() && (!run.answered() || (run.due_ <= opened_at_ && run.ended_after_ != opened_));
+  }
+  // Makes the run at `next_` the newest.
+  void Link(Run& run) { run.previous_ = std::exchange(BucketOf(run.key_), next_++); }
+  void MakeRoom(Time due);
+  void Resize(size_t room);
+
+  // Both sizes are powers of two.
+  std::vector<Run> ring_;
+  std::vector<uint64_t> buckets_;
+  size_t mask_ = 0;
+  // The ring holds the numbers from the first up to the second.
+  uint64_t oldest_ = 1;
+  uint64_t next_ = 1;
+  uint64_t opened_ = 0;
+  Time opened_at_ = kLongAgo;
 };
 
 }  // namespace tariff

@@ -23,7 +23,6 @@
 #include "tariff/mesh/candidates.h"
 #include "tariff/mesh/cap_clock.h"
 #include "tariff/mesh/cause.h"
-#include "tariff/mesh/latencies.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/mesh/requests.h"
 
@@ -154,6 +153,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     if (scorers_changed_) *beat.mutable_scorers() = self().scorers();
     beat.set_leaving(drained_at_ != kNever);
     if (now >= error_at_ + kErrorShown) error_.clear();
+    answer_load_.reset();
     frame::HostLoad load;
     shelf_.DescribeInTurn(now, load);
     scheduler_.Describe(now, load);
@@ -169,14 +169,14 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     if (IsRankers(reason)) reply.lane_time = job.spent();
     const bool casualty = job.lost_a_call() || scheduler_.lanes().Hangs(now, job, rhythm_.pulse);
     reply.outcome.refusal = {.reason = reason, .casualties = casualty ? 1U : 0U};
-    Reply(now, job, reply);
+    Reply(now, job.origin(), Describe(now, shelf_.Find(job.pipeline().product()), reply));
   }
   void OnMalformed(Time now, const Job::Origin& origin, std::string cause, Duration spent) override {
     cause = AsCause(cause);
     frame::Reply reply;
     reply.lane_time = spent;
     reply.outcome.error = cause;
-    Reply(now, origin, reply);
+    Reply(now, origin, Describe(now, nullptr, reply));
   }
   void OnRankerError(Time now, const absl::Status& error) override {
     if (error_.empty()) error_ = absl::CHexEscape(AsCause(error.message()));
@@ -188,6 +188,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     if (ledger_ != nullptr) ledger_->OnRefusal(now, {work.request.request_id, reason});
     frame::Reply reply;
     reply.outcome.refusal = {.reason = reason};
+    Describe(now, nullptr, reply);
     return reply;
   }
 
@@ -202,13 +203,14 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   // The run stops once no copy is left.
   void Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_t> id);
   void NoteWarmth(Time now, const Job& job, frame::Reply& reply);
+  // Gives the reply the host's load, with what it knows of the `product`, which may be null.
+  frame::Reply& Describe(Time now, const ProductShelf::Product* product, frame::Reply& reply) {
+    shelf_.Describe(now, product, reply.load.emplace());
+    scheduler_.Describe(now, *reply.load);
+    return reply;
+  }
   // To every copy of the request.
   void Reply(Time now, const Job::Origin& origin, frame::Reply& reply);
-  // Likewise, with what the host knows of the job's product.
-  void Reply(Time now, const Job& job, frame::Reply& reply) {
-    shelf_.Describe(now, job.pipeline().product(), reply.load.emplace());
-    Reply(now, job.origin(), reply);
-  }
   void ReplyOnce(Time now, const Runs::Copy& copy, bool first, frame::Reply& reply);
   // Tells the matchers at once when the host starts or stops taking work.
   void Announce(Time now);
@@ -221,6 +223,12 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Runs runs_;
   // For the ranker. It keeps its memory from one request to the next.
   v1::RankRequest request_;
+  // Of the last work, or null.
+  Peer* sender_ = nullptr;
+  // Each answer is sent in this, so that those of one write and product share their load.
+  frame::Reply answer_;
+  std::shared_ptr<const frame::HostLoad> answer_load_;
+  std::pair<uint64_t, const ProductShelf::Product*> answer_load_of_;
   MainFeeder feeder_;
   RecentKeys recent_keys_;
   std::unique_ptr<Allowance> allowance_;
@@ -260,12 +268,12 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   std::string error_;
   Time error_at_ = kLongAgo;
   uint64_t answers_ = 0;
-  ByProduct<Latencies> latencies_;
   uint64_t refusals_ = 0;
   uint64_t cancels_ = 0;
 };
 
 void HostRole::OnPeerDown(Time now, Peer& peer) {
+  if (&peer == sender_) sender_ = nullptr;
   matchers_.OnPeerDown(now, peer);
   if (peer.IsControl()) return;
   catching_up_->OnMatcherDown(peer);
@@ -317,9 +325,6 @@ void HostRole::Apply(Time now) {
   catching_up_->Remember(now);
   const Snapshot& state = *snapshot();
   const std::vector<std::string> scorers(self().scorers().begin(), self().scorers().end());
-  latencies_.Adopt(
-      snapshot()->pipelines(), [](const PipelinePtr&) { return Latencies(); },
-      [](Latencies&, const PipelinePtr&) {});
   shelf_.Adopt(now, state, config_.hardware, Inventory::Parse(scorers).value_or(Inventory()));
   rhythm_ = Rhythm::For(state.deadline());
   scheduler_.SetTerms(now, state.deadline(), shelf_.shortest_deadline(),
@@ -349,14 +354,14 @@ void HostRole::FollowRanker(Time now) {
 void HostRole::OnPeerWork(Time now, Peer& peer, frame::Work& work) {
   matchers_.OnWork(now, peer);
   if (peer.IsControl()) return;
+  sender_ = &peer;
   const Duration waited = peer.clock.Observe(now, Stamp(work.attempt.sent_at));
   const Runs::Copy copy{peer.link, work.attempt.id, waited, network().CoreWait(now, waited)};
   peer.pulser.Owe(now - copy.waited);
   if (work.tail && work.tail->has_sublease()) allowance_->OnSublease(now, peer, work.tail->sublease());
-  const uint64_t layout = work.bid.layout;
-  const Pipeline* pipeline = current_ ? PipelineFor(work).get() : nullptr;
-  const ProductShelf::Product* product = pipeline != nullptr ? &shelf_.Of(*pipeline) : nullptr;
-  if (work.terms.handoff && (pipeline == nullptr || pipeline->id() != layout || !self().resumes()))
+  const ProductShelf::Product* product = current_ ? shelf_.Named(work.request.product) : nullptr;
+  const Pipeline* pipeline = product != nullptr ? product->pipeline.get() : nullptr;
+  if (work.terms.handoff && (pipeline == nullptr || pipeline->id() != work.bid.layout || !self().resumes()))
     work.terms.handoff.reset();
   const bool held = work.tail->has_resume()
                         ? product != nullptr && product->finishes && MayResume(*pipeline, version(), work)
@@ -382,7 +387,7 @@ void HostRole::OnPeerWork(Time now, Peer& peer, frame::Work& work) {
     frame::Reply reply = run->latest.Recall();
     if (reply.outcome.answer) reply.outcome.answer->host = self().name();
     reply.provisional = !run->finished();
-    reply.load = *run->load;
+    scheduler_.Describe(now, reply.load.emplace(*run->load));
     ReplyOnce(now, copy, true, reply);
   }
   // The run may have been waiting for a lease.
@@ -392,7 +397,8 @@ void HostRole::OnPeerWork(Time now, Peer& peer, frame::Work& work) {
 void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product& product, frame::Work& work,
                      Duration time_left) {
   const Pipeline& pipeline = *product.pipeline;
-  const Job::Origin origin{work.attempt.key, work.request.request_id, SeatOf(matcher)};
+  const Job::Origin origin{work.attempt.key, work.request.request_id,
+                           work.entry.tenant.empty() ? 0 : SeatOf(matcher)};
   if (const absl::Status unpacked = Unpack(work, request_); !unpacked.ok())
     return OnMalformed(now, origin, std::string(unpacked.message()), {});
   absl::StatusOr<std::unique_ptr<Ranking>> ranking;
@@ -445,15 +451,26 @@ void HostRole::NoteWarmth(Time now, const Job& job, frame::Reply& reply) {
 }
 
 void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
-  frame::Reply reply;
-  if (!provisional) reply.lane_time = job.spent();
+  ProductShelf::Product* product = shelf_.Find(job.pipeline().product());
   if (job.AddsNothing()) {
+    frame::Reply reply;
+    if (!provisional) reply.lane_time = job.spent();
     reply.outcome.refusal.emplace();
     if (std::string warning = job.Warning(); !warning.empty())
       reply.tail.Edit().set_warning(std::move(warning));
-    return Reply(now, job, reply);
+    return Reply(now, job.origin(), Describe(now, product, reply));
   }
+  frame::Reply& reply = answer_;
+  if (const decltype(answer_load_of_) of{scheduler_.write(), product};
+      !answer_load_ || of != answer_load_of_) {
+    answer_load_ =
+        std::make_shared<frame::HostLoad>(Describe(now, product, reply).load.value_or(frame::HostLoad()));
+    answer_load_of_ = of;
+  }
+  reply.lane_time = provisional ? std::nullopt : std::optional(job.spent());
   reply.provisional = provisional;
+  reply.tail.reset();
+  reply.warm_cost.clear();
   frame::Answer& answer = reply.outcome.answer.emplace();
   reply.depth = job.Answer(answer);
   reply.empty = answer.items.empty() && answer.payload.empty() && !(answer.quality.value_or(0) > 0);
@@ -469,31 +486,29 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
     explanation.set_host_ms(Millis(now - job.arrived()));
     explanation.set_lane_ms(Millis(job.spent()));
   }
-  if (Latencies* latencies = provisional ? nullptr : latencies_.Find(job.pipeline().product()))
-    latencies->Add(now - job.arrived());
+  if (!provisional && product != nullptr) product->latencies.Add(now - job.arrived());
   answers_ += provisional ? 0 : 1;
-  Reply(now, job, reply);
+  Reply(now, job.origin(), reply);
 }
 
 void HostRole::Reply(Time now, const Job::Origin& origin, frame::Reply& reply) {
   Runs::Run& run = *runs_.Find(origin.id);
   const bool first = !run.answered();
   run.latest.Keep(reply);
-  if (run.answered()) run.load = std::make_shared<frame::HostLoad>(*reply.load);
+  if (run.answered()) run.load = answer_load_;
   for (size_t index = 1; index < run.copies.size(); ++index) ReplyOnce(now, run.copies[index], first, reply);
   ReplyOnce(now, run.copies.front(), first, reply);
   if (!reply.provisional) runs_.End(run);
 }
 
 void HostRole::ReplyOnce(Time now, const Runs::Copy& copy, bool first, frame::Reply& reply) {
-  Peer* peer = FindPeer(copy.link);
+  Peer* peer = sender_ != nullptr && sender_->link == copy.link ? sender_ : FindPeer(copy.link);
   if (peer == nullptr) return;
   if (first) peer->pulser.Paid();
   reply.id = copy.id;
   reply.queueing_delay = copy.waited;
   reply.core_wait = copy.core_wait;
-  scheduler_.Describe(now, reply.load ? *reply.load : reply.load.emplace());
-  scheduler_.MoveOveragesTo(SeatOf(*peer), reply);
+  if (scheduler_.HasOverages()) scheduler_.MoveOveragesTo(SeatOf(*peer), reply);
   SendReply(now, *peer, reply);
   if (reply.tail) reply.tail.Edit().clear_overages();
 }
@@ -515,8 +530,8 @@ Time HostRole::NextPulse() const {
 Time HostRole::NextTick() const {
   if (ranker_.Revision() != revision_) return kLongAgo;
   if (scheduler_.lanes().wishes() || scheduler_.lanes().connected() != connected_) return kLongAgo;
-  if (std::ranges::any_of(peers(), [&](const Peer* peer) { return scheduler_.HasOverages(SeatOf(*peer)); }))
-    return kLongAgo;
+  const auto has_overages = [&](const Peer* peer) { return scheduler_.HasOverages(SeatOf(*peer)); };
+  if (scheduler_.HasOverages() && std::ranges::any_of(peers(), has_overages)) return kLongAgo;
   return std::min({scheduler_.NextWake(), warm_ ? kNever : scheduler_.lanes().usable_from(),
                    notice_given_ ? kNever : drained_at_, allowance_->NextWake(), matchers_.NextWake(),
                    catching_up_->NextWake(), NextPulse()});
@@ -534,9 +549,9 @@ void HostRole::OnTick(Time now) {
   Announce(now);
   for (Peer* peer : peers()) {
     // Work that was cancelled, or outlasted its reply, is charged by a reply to no request.
-    if (scheduler_.HasOverages(SeatOf(*peer))) {
+    if (scheduler_.HasOverages() && scheduler_.HasOverages(SeatOf(*peer))) {
       frame::Reply reply;
-      ReplyOnce(now, {peer->link, 0, {}}, false, reply);
+      ReplyOnce(now, {peer->link, 0, {}}, false, Describe(now, nullptr, reply));
     }
     if (now >= peer->pulser.PulseAt(rhythm_)) SendBeat(now, *peer);
   }
@@ -565,9 +580,9 @@ void HostRole::Collect(MetricSink& sink) const {
   sink.Counter(kSpend, "Lane time granted.", Seconds(totals.baseline_spend), {{"work", "baseline"}});
   sink.Counter(kSpend, "Lane time granted.", Seconds(totals.optional_spend), {{"work", "optional"}});
   sink.Counter("tariff_host_answers_total", "Final answers.", count(answers_));
-  latencies_.ForEach([&](const Latencies& latencies, const Pipeline& pipeline) {
-    latencies.Collect(sink, "tariff_host_latency_seconds", "From reading a request to its final answer.",
-                      pipeline.name());
+  shelf_.products().ForEach([&](const ProductShelf::Product& product, const Pipeline& pipeline) {
+    product.latencies.Collect(sink, "tariff_host_latency_seconds",
+                              "From reading a request to its final answer.", pipeline.name());
   });
   sink.Counter("tariff_host_refusals_total", "Baselines handed back to the matcher.", count(refusals_));
   sink.Counter("tariff_host_cancels_total", "Requests stopped because nobody awaits them.", count(cancels_));

@@ -32,6 +32,8 @@ float SumOfFigures(const Pace& pace) {
 
 void ProductShelf::Adopt(Time now, const Snapshot& state, std::string_view hardware,
                          const Inventory& inventory) {
+  pipelines_ = &state.pipelines();
+  last_ = nullptr;
   hardware_ = state.FindClass(hardware);
   const bool restocked = inventory != inventory_;
   if (restocked) inventory_ = inventory;
@@ -54,6 +56,14 @@ void ProductShelf::Adopt(Time now, const Snapshot& state, std::string_view hardw
   if (turn_ >= held_.size()) turn_ = 0;
 }
 
+ProductShelf::Product* ProductShelf::Search(std::string_view name) {
+  const PipelinePtr& pipeline = pipelines_->Named(name);
+  if (!pipeline) return nullptr;
+  last_name_ = name;
+  last_id_ = pipeline->product();
+  return last_ = products_.Find(last_id_);
+}
+
 void ProductShelf::Stock(Time now, Product& product) {
   const Catalog& catalog = product.pipeline->catalog();
   const ScorerSet scorers = inventory_.Of(catalog);
@@ -69,8 +79,7 @@ void ProductShelf::Stock(Time now, Product& product) {
   product.calls_filled = FewestCallsFilled(catalog, scheduler_.lanes().batch_items());
 }
 
-void ProductShelf::Describe(Time now, ProductId id, frame::HostLoad& load) const {
-  const Product* found = products_.Find(id);
+void ProductShelf::Describe(Time now, const Product* found, frame::HostLoad& load) const {
   if (found == nullptr || found->pace == nullptr) return;
   const Product& product = *found;
   const Pace& pace = *product.pace;
@@ -110,7 +119,7 @@ void ProductShelf::DescribeInTurn(Time now, frame::HostLoad& load) {
   if (held_.empty()) return;
   if (now >= turn_until_) NextTurn(now);
   scheduler_.AgePace(now, *held_[turn_]->pace);
-  Describe(now, held_[turn_]->pipeline->product(), load);
+  Describe(now, held_[turn_], load);
 }
 
 }  // namespace tariff

@@ -1,11 +1,14 @@
 #pragma once
 
 #include <algorithm>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "tariff/economy/inventory.h"
 #include "tariff/economy/pipelines.h"
 #include "tariff/host/scheduler.h"
+#include "tariff/mesh/latencies.h"
 
 namespace tariff {
 
@@ -28,25 +31,32 @@ class ProductShelf {
     std::vector<int> calls_filled;
     // Until then it has news that no reply may come to carry: its figures have turned stale, or depths fail.
     Time news_until = kLongAgo;
+    Latencies latencies{};
   };
 
   // `scheduler` outlives it.
   ProductShelf(Scheduler& scheduler, bool resumes) : scheduler_(scheduler), resumes_(resumes) {}
 
+  // `state` lasts until the next call.
   void Adopt(Time now, const Snapshot& state, std::string_view hardware, const Inventory& inventory);
-  // `pipeline` is of the state that was last adopted.
-  const Product& Of(const Pipeline& pipeline) const { return *products_.Find(pipeline.product()); }
+  // Of the state that was last adopted. Each is null if there is none. An empty name is `default`.
+  Product* Named(std::string_view name) {
+    return last_ != nullptr && name == last_name_ ? last_ : Search(name);
+  }
+  Product* Find(ProductId id) { return last_ != nullptr && id == last_id_ ? last_ : products_.Find(id); }
+  const ByProduct<Product>& products() const { return products_; }
   bool serves_any() const { return serves_any_; }
   bool only_finishes() const { return serves_any_ && std::ranges::none_of(held_, &Product::served); }
   // The SharedDeadline of the products that it serves.
   Duration shortest_deadline() const { return shortest_deadline_; }
 
-  // Says nothing of a product that has gone.
-  void Describe(Time now, ProductId id, frame::HostLoad& load) const;
+  // Says nothing of a product that has gone, which is null.
+  void Describe(Time now, const Product* found, frame::HostLoad& load) const;
   // For a beat. Ages the paces, and describes the product whose turn it is. Those with news go first.
   void DescribeInTurn(Time now, frame::HostLoad& load);
 
  private:
+  Product* Search(std::string_view name);
   void Stock(Time now, Product& product);
   void NextTurn(Time now);
 
@@ -55,6 +65,11 @@ class ProductShelf {
   Inventory inventory_;
   std::optional<int> hardware_;
   ByProduct<Product> products_;
+  const Pipelines* pipelines_ = nullptr;
+  // The product that was last asked for by name. Most hosts are only ever asked for one.
+  Product* last_ = nullptr;
+  ProductId last_id_{};
+  std::string last_name_;
   // Those that have a pace.
   std::vector<Product*> held_;
   bool serves_any_ = false;

@@ -373,6 +373,7 @@ void Scheduler::SendFailure(Time now, const Job& job) {
 void Scheduler::Send(Time now) {
   if (send_at_ != kNever) sent_at_ = now;
   std::erase_if(unanswered_, [](const Job* job) { return !job->queued(); });
+  ++write_;
   std::swap(leaving_, sending_);
   for (const Leaving& leaving : sending_) {
     Job& job = *leaving.job;
@@ -395,6 +396,7 @@ void Scheduler::Send(Time now) {
     if (Conclude(now, *job, true)) {
       listener_.OnAnswer(now, *job, true);
     } else {
+      ++write_;
       Leave(now, *job);
     }
   }

@@ -71,7 +71,10 @@ class Scheduler {
   Time NextWake() const;
 
   void Describe(Time now, frame::HostLoad& load);
+  // Answers that are sent under one number have the same load, unless AgePace comes between them.
+  uint64_t write() const { return write_; }
   // The lane time that tenants' jobs took, for the matcher that sent them. Each is given once.
+  bool HasOverages() const { return HasOverages(0) || HasOverages(1); }
   bool HasOverages(uint32_t seat) const { return !overages_[seat].empty(); }
   void MoveOveragesTo(uint32_t seat, frame::Reply& reply);
   Compute Backlog(Time now) const { return jobs_.Left(lanes_.Committed(now)) + Owed(now); }
@@ -209,6 +212,7 @@ class Scheduler {
   Time retry_at_ = kNever;
   Time send_at_ = kNever;
   Time sent_at_ = kLongAgo;
+  uint64_t write_ = 0;
   // Several requests come in each period of writes, so answers wait for each other.
   bool busy_ = false;
   bool hung_ = false;

@@ -20,7 +20,6 @@ constexpr float kShortCallMs = 0.3F;
 // class gets no work at all, so that turns stale sooner.
 constexpr Duration kLapse = std::chrono::seconds(5);
 constexpr Duration kSlowHostLapse = FromMillis(400);
-constexpr float kSlowHost = 2;
 constexpr float kDearCallMs = 5;
 // A scorer's first calls may have stalled. If fewer than this have found it slow, that turns stale as soon,
 // and twice as late with each further call.
@@ -131,6 +130,7 @@ void Pace::Dearest::Observe(Time now, float latest) {
 }
 
 void Pace::Adopt(Time now, const Catalog& catalog, std::span<const float> speeds) {
+  ++revision_;
   keys_.clear();
   for (int index = 0; index < catalog.scorer_count(); ++index) {
     const Scorer& scorer = catalog.scorers()[index];
@@ -189,6 +189,7 @@ void Pace::LowerToTrial(Time now, ScorerKey key, Compute trial, int items, Compu
   const float scale = key == baseline_ ? 1 : host_.factor();
   if (calls_cost_ && tracker.fresh())
     tracker.GuessFixed(host_.fixed() / scale, lowered.amount / scale, lowered.amount / scale);
+  ++revision_;
   tracker.MarkMeasured(now);
   ScaleAlone(key, lowered / by_policy / Factor(key));
 }
@@ -207,6 +208,7 @@ void Pace::Age(Time now, Duration longest) {
     if (shortest_ms > Millis(longest)) tracker = Tracker(tracker.at());
     tracker.MarkStale();
   };
+  ++revision_;
   aged_at_ = now;
   if (keys_.empty()) return;
   const bool slow = host_.factor() > kSlowHost || host_.fixed() > kDearCallMs;
@@ -226,10 +228,15 @@ bool Pace::DueForProbe(Time now, ScorerKey key) const {
   return key != baseline_ && now - At(key).tracker.at() > kProbeAfter;
 }
 
-// A host that seems far faster than its class may only have a baseline that the policy overstates.
-float Pace::Of(ScorerKey key) const {
-  const bool unproved = key != baseline_ && At(key).tracker.fresh() && host_.factor() < 1 / kSlowHost;
-  return At(key).stated * (unproved ? 1 : Factor(key));
+void Pace::Requote(ScorerKey key) const {
+  const Known& known = At(key);
+  known.quoted = revision_;
+  known.quote = {.of = Of(key), .planned_of = PlannedOf(key)};
+  if (calls_cost_) {
+    known.quote.planned_share_of_fixed = PlannedShareOfFixed(key);
+    known.quote.planned_full_call = PlannedFullCall(key);
+  }
+  if (known.max_item_cost_us > 0 || lists_ == ShortLists::kHarmless) known.quote.bounds = BoundsOf(key, {});
 }
 
 // Short lists lower gateways' estimates too, so only the policy's figure is free of them. If that is too
@@ -252,11 +259,6 @@ Pace::Bounds Pace::BoundsOf(ScorerKey key, Compute estimated) const {
   bounds.of_full_list = std::max(seen, suspect ? full : Compute{});
   if (suspect) bounds.worst_of_full_list = std::min(full, known.counted_bound / kFullListTimes) * kRoomTimes;
   return bounds;
-}
-
-Compute Pace::Fixed(ScorerKey key) const {
-  const Tracker& tracker = At(key).tracker;
-  return {tracker.fresh() ? host_.fixed() : tracker.fixed() * host_.factor()};
 }
 
 bool Pace::RunsAlone(ScorerKey key) const {
@@ -296,8 +298,9 @@ std::optional<Compute> Pace::Scored(ScorerKey key, const Observation& call) {
   if (call.returned >= call.asked * kQuick) wanted = std::max(wanted - 1, 0);
   if (lists_ == ShortLists::kLikeDrops && most_returned < kQuick) wanted = kCallsToShowFullLists;
   const Compute least{FewestScored(key, call.asked.amount, call.returned.amount)};
+  if (least >= call.asked * kQuick) return call.asked;
   const Compute implied = (Compute{Millis(call.took)} - Fixed(key)) / Of(key);
-  if (least >= call.asked * kQuick || implied >= call.asked) return call.asked;
+  if (implied >= call.asked) return call.asked;
   if (least == Compute{}) return std::nullopt;
   if (implied <= least) return least;
   // A ranker that returns only its best never shows more. Its wide calls alone tell items from the fixed
@@ -318,7 +321,6 @@ void Pace::BoundByCount(ScorerKey key, const Observation& call) {
 
 std::optional<Pace::Observation> Pace::AsCold(ScorerKey key, Observation call) {
   WarmCost& cost = At(key).warm;
-  if (call.warm == Compute{} && !cost.ever_warm()) return call;
   const float warm = call.warm / call.asked;
   if (const float work = FewestScored(key, call.asked.amount, call.returned.amount);
       work > 0 && !Unmeasured(key))
@@ -334,18 +336,25 @@ std::optional<Pace::Observation> Pace::AsCold(ScorerKey key, Observation call) {
 
 bool Pace::Observe(Time now, ScorerKey key, const Observation& call) {
   if (call.took <= Duration::zero() || call.asked <= Compute{}) return false;
-  const std::optional<Observation> cold = AsCold(key, call);
-  const std::optional<Compute> scored = cold ? Scored(key, *cold) : std::nullopt;
+  ++revision_;
+  const std::optional<Compute> scored = [&] {
+    if (call.warm == Compute{} && !At(key).warm.ever_warm()) return Scored(key, call);
+    const std::optional<Observation> cold = AsCold(key, call);
+    return cold ? Scored(key, *cold) : std::nullopt;
+  }();
   if (!scored) return false;
   Known& known = At(key);
   known.companions += (static_cast<float>(call.requests - 1) - known.companions) * kCompanionsMemory;
   Tracker& tracker = key == baseline_ ? host_ : known.tracker;
-  const bool by_prior = PlannedFactor(key) < Factor(key) || PlannedFixed(key) < Fixed(key);
+  // Otherwise the planned figures are the measured ones.
+  const bool stale = host_.stale() || known.tracker.stale();
+  const bool by_prior = stale && (PlannedFactor(key) < Factor(key) || PlannedFixed(key) < Fixed(key));
   const float scale = key == baseline_ ? 1 : host_.factor();
   const float work = scored->amount * known.stated;
   const float took = Millis(call.took);
   // A probe's call may overturn even the policy's figure.
-  const float planned = (DueForProbe(now, key) ? 0 : work * PlannedFactor(key)) + PlannedFixed(key).amount;
+  const float planned =
+      stale ? (DueForProbe(now, key) ? 0 : work * PlannedFactor(key)) + PlannedFixed(key).amount : 0;
   // An excess within the error of timing, divided among a few cheap items, would make them seem very dear.
   const bool may_be_fuller =
       call.suspect && took > scored->amount * Of(key) + Fixed(key).amount + kShortCallMs;

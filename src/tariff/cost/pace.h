@@ -59,6 +59,17 @@ class Pace {
     Compute worst_seen;
   };
 
+  // The figures of one scorer that every new request and every load needs.
+  struct Quote {
+    // As the functions of these names give them.
+    float of = 1;
+    float planned_of = 1;
+    Compute planned_share_of_fixed;
+    Compute planned_full_call;
+    // BoundsOf, unless that depends on the request's estimate.
+    std::optional<Bounds> bounds;
+  };
+
   // Unless `calls_cost`, the fixed part is known to be 0. Paces with different `number`s share no key.
   explicit Pace(bool calls_cost = false, ShortLists lists = ShortLists::kHarmless, size_t number = 0)
       : calls_cost_(calls_cost), lists_(lists), first_key_(static_cast<ScorerKey>(number) << 32) {}
@@ -74,7 +85,11 @@ class Pace {
   // For a stage of so many items that cannot be probed in part. If an old figure or a guess makes it too long
   // to run, that falls to one which lets it, but not below what the ranker's `trial` gives for an item.
   void LowerToTrial(Time now, ScorerKey key, Compute trial, int items, Compute longest);
-  WorstCase& worst_case(ScorerKey key) { return At(key).worst; }
+  // For an edit that is made at once.
+  WorstCase& worst_case(ScorerKey key) {
+    ++revision_;
+    return At(key).worst;
+  }
   // A stale figure is dropped if it makes even a call of one item longer than `longest`.
   void Age(Time now, Duration longest);
   // Whether the scorer has not run for so long that even the policy's figure may be what keeps it out.
@@ -82,10 +97,24 @@ class Pace {
 
   bool Unmeasured(ScorerKey key) const { return (key == baseline_ ? host_ : At(key).tracker).fresh(); }
 
-  // As measured.
-  float Of(ScorerKey key) const;
+  // Worked out once for each change of the pace, so once for the requests that are read together.
+  const Quote& QuoteOf(ScorerKey key) const {
+    const Known& known = At(key);
+    if (known.quoted != revision_) Requote(key);
+    return known.quote;
+  }
+
+  // As measured. A host that seems far faster than its class may only have a baseline that the policy
+  // overstates.
+  float Of(ScorerKey key) const {
+    const bool unproved = key != baseline_ && At(key).tracker.fresh() && host_.factor() < 1 / kSlowHost;
+    return At(key).stated * (unproved ? 1 : Factor(key));
+  }
   Bounds BoundsOf(ScorerKey key, Compute estimated) const;
-  Compute Fixed(ScorerKey key) const;
+  Compute Fixed(ScorerKey key) const {
+    const Tracker& tracker = At(key).tracker;
+    return {tracker.fresh() ? host_.fixed() : tracker.fixed() * host_.factor()};
+  }
   const WarmCost& Warm(ScorerKey key) const { return At(key).warm; }
   // The fewest of the items `asked` for that a call can have scored, given the scorer's usual drops.
   float FewestScored(ScorerKey key, float asked, float returned) const {
@@ -103,6 +132,9 @@ class Pace {
   }
 
  private:
+  // A host that takes this many times as long as its class is far slower.
+  static constexpr float kSlowHost = 2;
+
   // A Kalman filter on `took = factor * work + fixed`, in which both are steady but for rare jumps. Its state
   // is the factor's logarithm, and the fixed part in milliseconds.
   class Tracker {
@@ -176,10 +208,14 @@ class Pace {
     float max_item_cost_us = 0;
     WarmCost warm{};
     WorstCase worst{};
+    // The revision that `quote` is of.
+    mutable uint64_t quoted = 0;
+    mutable Quote quote{};
   };
 
   Known& At(ScorerKey key) { return known_[key - first_key_]; }
   const Known& At(ScorerKey key) const { return known_[key - first_key_]; }
+  void Requote(ScorerKey key) const;
   void Rebase();
   void Restate(ScorerKey key, float item_cost_us, float stated);
   // No other scorer's measured figure changes.
@@ -203,6 +239,8 @@ class Pace {
   // By key. It grows only with new names.
   std::vector<Known> known_;
   std::vector<ScorerKey> keys_;
+  // Rises with each change of a figure.
+  uint64_t revision_ = 1;
   Tracker host_;
   Time aged_at_ = kLongAgo;
   // The scorer that `host_` follows, and the policy's.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <memory>
 
 #include "tariff/economy/estimate.h"
 
@@ -29,52 +30,84 @@ constexpr int kRepeatsADeadline = 16;
 Compute RequestCosts::ShortCall(Compute fixed) { return kShortCall + fixed * kFixedParts; }
 
 RequestCosts::RequestCosts(const Pipeline& pipeline, const frame::Work& work, const Pace& pace)
-    : pipeline_(&pipeline), callers_costs_(work.bid.study->cost_source() != 0) {
-  const wire::Study& study = *work.bid.study;
+    : pipeline_(&pipeline), callers_costs_(work.bid.study && work.bid.study->cost_source() != 0) {
   if (callers_costs_ || work.terms.trial) source_ = Probes::SourceOf(work.bid, work.request.surface);
+  const std::span<const ScorerKey> keys = pace.keys().first(catalog().scorer_count());
+  const float* const cost_us = work.bid.item_cost_us.data();
+  for (size_t scorer = 0; scorer < keys.size(); ++scorer) {
+    Line& line = *std::construct_at(&lines_[scorer]);
+    line.key = keys[scorer];
+    line.estimate = {cost_us[scorer] * 1e-3F};
+  }
+  if (work.bid.study || !work.terms.warm_chance.empty()) {
+    ReadStudy(*work.bid.study, work.terms.warm_chance);
+    Reprice(pace);
+    return;
+  }
+  for (int scorer = 0; scorer < std::ssize(keys); ++scorer) {
+    const Pace::Quote& quote = pace.QuoteOf(keys[scorer]);
+    PriceCalls(scorer, quote, 1);
+    PriceItems(scorer, pace, quote, 1);
+  }
+  BoundBaseline();
+}
+
+void RequestCosts::ReadStudy(const wire::Study& study, std::span<const float> warm_chance) {
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     Line& line = lines_[scorer];
-    line.key = pace.keys()[scorer];
-    line.estimate = {work.bid.item_cost_us[scorer] * 1e-3F};
     if (scorer < study.usual_cost_us_size() && study.usual_cost_us(scorer) > 0)
       line.usual = {std::min(study.usual_cost_us(scorer), kMaxItemCostUs) * 1e-3F};
     if (scorer < study.stated_cost_size() && study.stated_cost(scorer) > 0)
       line.statement = study.stated_cost(scorer);
-    if (scorer < std::ssize(work.terms.warm_chance) && work.terms.warm_chance[scorer] > 0)
-      line.warm_chance = std::min(work.terms.warm_chance[scorer], 1.F);
+    if (scorer < std::ssize(warm_chance) && warm_chance[scorer] > 0)
+      line.warm_chance = std::min(warm_chance[scorer], 1.F);
     line.prior = Has(study.probed_scorers(), scorer);
     if (Has(study.timed_scorers(), scorer)) line.next = Next::kTimed;
     line.disputed = line.prior && line.usual > Compute{};
     if (line.prior) line.next = Next::kProbe;
     probes_ = probes_ || line.prior;
   }
-  Reprice(pace);
+}
+
+inline void RequestCosts::PriceCalls(int scorer, const Pace::Quote& quote, float discount) {
+  plan_.call[scorer] = quote.planned_share_of_fixed * discount;
+  plan_.full_call[scorer] = quote.planned_full_call * discount;
+}
+
+inline void RequestCosts::PriceItems(int scorer, const Pace& pace, const Pace::Quote& quote, float discount) {
+  Line& line = lines_[scorer];
+  line.pace = quote.of;
+  line.bounds = quote.bounds ? *quote.bounds
+                             : pace.BoundsOf(line.key, line.estimate * (Doubted(scorer) ? discount : 1));
+  plan_.item[scorer] = line.estimate * quote.planned_of * discount;
 }
 
 void RequestCosts::Reprice(const Pace& pace) {
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     Line& line = lines_[scorer];
-    plan_.call[scorer] = pace.PlannedShareOfFixed(line.key) * line.discount;
-    plan_.full_call[scorer] = pace.PlannedFullCall(line.key) * line.discount;
+    const Pace::Quote& quote = pace.QuoteOf(line.key);
+    PriceCalls(scorer, quote, line.discount);
     if (line.next == Next::kProbe) line.short_call = ShortCall(pace.Fixed(line.key));
     // A call that it shared has shown nothing of its own cost.
     if (Tried(scorer) && (line.timed || Awaited(scorer))) continue;
-    line.pace = pace.Of(line.key);
-    line.bounds = pace.BoundsOf(line.key, line.estimate * (Doubted(scorer) ? line.discount : 1));
+    PriceItems(scorer, pace, quote, line.discount);
     // The other bounds allow for a list of unknown length.
     if (line.trial > Compute{} && !line.bounds.declared)
       line.bounds = {.item = line.trial, .worst_seen = line.bounds.worst_seen};
-    plan_.item[scorer] = line.estimate * pace.PlannedOf(line.key) * line.discount;
     if (line.warm_chance == 0) continue;
     const float share = std::lerp(1.F, pace.Warm(line.key).share(), line.warm_chance);
     plan_.item[scorer] = plan_.item[scorer] * share;
     if (line.warm) line.pace *= share;
   }
-  // A figure by which no baseline could be on time is a mistake, and would leave calls too thin to keep up.
+  BoundBaseline();
+}
+
+// A figure by which no baseline could be on time is a mistake, and would leave calls too thin to keep up.
+void RequestCosts::BoundBaseline() {
   for (const Stage& stage : catalog().depths()[kBaseline].stages) {
     Pace::Bounds& bounds = lines_[stage.scorer].bounds;
-    const Compute on_time{Millis(pipeline_->deadline()) / static_cast<float>(stage.items)};
-    if (!bounds.declared) bounds.item = std::min(bounds.item, on_time);
+    if (bounds.declared || bounds.item == Compute{}) continue;
+    bounds.item = std::min(bounds.item, {Millis(pipeline_->deadline()) / static_cast<float>(stage.items)});
   }
 }
 
@@ -191,7 +224,11 @@ bool RequestCosts::OnCall(const Scored& call) {
   Line& line = lines_[call.scorer];
   line.spent += call.took;
   if (call.items == 0) return false;
-  const std::optional<Compute> items_took = call.timing ? Interpret(call, *call.timing) : std::nullopt;
+  std::optional<Compute> items_took;
+  if (call.timing) {
+    const bool plain = !callers_costs_ && line.next == Next::kAnyCall;
+    items_took = plain ? call.timing->items_took : Interpret(call, *call.timing);
+  }
   const Compute took = items_took.value_or(Compute{});
   const Compute each = took / static_cast<float>(call.items);
   Compute& planned = plan_.item[call.scorer];

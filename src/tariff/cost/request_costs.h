@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <utility>
 
 #include "absl/functional/function_ref.h"
@@ -138,6 +139,7 @@ class RequestCosts {
   // Of one scorer.
   struct Line {
     ScorerKey key{};
+    Duration spent{};
     // The work's, before the pace counts: the mean, and what its gateway says that it may be instead.
     Compute estimate;
     Compute usual;
@@ -153,7 +155,6 @@ class RequestCosts {
     // It is planned by its chance of being warm, but calls are sized and metered as cold until it is known to
     // be.
     float warm_chance = 0;
-    bool warm = false;
     // During a probe: the most that an item can take, by its statement or its last call.
     Compute most;
     // The same by its last call alone, or 0.
@@ -162,8 +163,8 @@ class RequestCosts {
     Compute doubted;
     // The time that has gone into its planned cost. It is positive once it is tried.
     Compute measured;
-    Duration spent{};
     Next next = Next::kAnyCall;
+    bool warm = false;
     // The gateway asked for a probe.
     bool prior = false;
     // That is in spite of what it has measured of this source.
@@ -177,6 +178,11 @@ class RequestCosts {
 
   const Catalog& catalog() const { return pipeline_->catalog(); }
   bool InBaseline(int scorer) const { return Has(catalog().Using(scorer), kBaseline); }
+  void ReadStudy(const wire::Study& study, std::span<const float> warm_chance);
+  // `discount` is the line's.
+  void PriceCalls(int scorer, const Pace::Quote& quote, float discount);
+  void PriceItems(int scorer, const Pace& pace, const Pace::Quote& quote, float discount);
+  void BoundBaseline();
   bool ShowsUnit() const;
   // Of one item, as its caller said: in the unit that the first scorer shows, or else in microseconds.
   Compute Stated(int scorer) const;
@@ -186,12 +192,15 @@ class RequestCosts {
 
   const Pipeline* pipeline_;
   UnitCosts plan_;
-  std::array<Line, kMaxScorers> lines_{};
   uint64_t source_ = 0;
   bool callers_costs_;
   bool probes_ = false;
   bool any_warm_ = false;
   Stage last_taken_;
+  // Only the catalog's scorers have one. The rest is never touched, and so takes no room in the cache.
+  union {
+    std::array<Line, kMaxScorers> lines_;
+  };
 };
 
 }  // namespace tariff

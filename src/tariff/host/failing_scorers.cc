@@ -1,10 +1,10 @@
 #include "tariff/host/failing_scorers.h"
 
 #include <algorithm>
-#include <cmath>
+#include <bit>
 
 #include "absl/functional/function_ref.h"
-#include "tariff/economy/random.h"
+#include "absl/hash/hash.h"
 
 namespace tariff {
 namespace {
@@ -32,9 +32,12 @@ DepthSet DepthsUsing(const Catalog& catalog, std::span<const ScorerKey> keys,
 }  // namespace
 
 RequestKind KindOf(const frame::Work& work) {
-  const std::hash<std::string_view> hash;
-  const auto order = static_cast<uint64_t>(std::ilogb(work.bid.value) >> 2);
-  return RequestKind{Random::Mix(Random::Mix(order + hash(work.entry.tenant)) + hash(work.request.surface))};
+  constexpr int kMantissaBits = 23;
+  constexpr int kExponentBias = 127;
+  // Values within a factor of 16 have one order.
+  const int order = ((std::bit_cast<int32_t>(work.bid.value) >> kMantissaBits & 0xFF) - kExponentBias) >> 2;
+  const auto text = [](std::string_view view) { return absl::string_view(view.data(), view.size()); };
+  return RequestKind{absl::HashOf(order, text(work.entry.tenant), text(work.request.surface))};
 }
 
 void FailingScorers::Spell::Renew(Time now) {
@@ -46,8 +49,8 @@ void FailingScorers::Spell::Renew(Time now) {
 void FailingScorers::OnBatch(Time now, ScorerKey scorer, RequestKind kind, uint64_t request, bool failed,
                              bool costly) {
   if (!failed) {
-    outages_.erase(scorer);
-    runs_.erase({scorer, kind});
+    if (!outages_.empty()) outages_.erase(scorer);
+    if (!runs_.empty()) runs_.erase({scorer, kind});
     return;
   }
   Outage& outage = outages_.try_emplace(scorer, Outage{.since = now}).first->second;

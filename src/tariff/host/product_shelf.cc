@@ -91,11 +91,11 @@ void ProductShelf::Describe(Time now, const Product* found, frame::HostLoad& loa
     load.baseline_call_ms = pace.PlannedCallOf(pace.keys()[first.scorer], first.items).amount;
   }
   for (size_t index = 0; index < pace.keys().size(); ++index) {
-    const ScorerKey scorer = pace.keys()[index];
-    load.pace.push_back(pace.PlannedOf(scorer));
+    const Pace::Quote& quote = pace.QuoteOf(pace.keys()[index]);
+    load.pace.push_back(quote.planned_of);
     if (!calls_cost) continue;
-    const Compute full_calls = pace.PlannedFullCall(scorer) * static_cast<float>(product.calls_filled[index]);
-    load.call_ms.push_back((pace.PlannedShareOfFixed(scorer) + full_calls).amount);
+    const Compute full_calls = quote.planned_full_call * static_cast<float>(product.calls_filled[index]);
+    load.call_ms.push_back((quote.planned_share_of_fixed + full_calls).amount);
   }
 }
 

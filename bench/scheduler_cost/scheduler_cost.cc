@@ -173,9 +173,9 @@ void Bench::Admit() {
   message.set_request_id(admitted_);
   const Time due = now_ + FromSeconds(Seconds(snapshot_->deadline()) * kTimeLeft);
   const Catalog& catalog = pipeline().catalog();
-  auto job = std::make_shared<Job>(Job::Origin{admitted_, admitted_}, due, snapshot_, pipeline(),
-                                   ranker_.Begin(message, catalog).value(), work, catalog.enabled(),
-                                   scheduler_.pace(pipeline()));
+  auto job =
+      MakeJob(Job::Origin{admitted_, admitted_}, due, snapshot_, pipeline(),
+              ranker_.Begin(message, catalog).value(), work, catalog.enabled(), scheduler_.pace(pipeline()));
   scheduler_.Admit(now_, std::move(job), /*may_bounce=*/admitted_ % 2 == 0, /*trial=*/false);
   held_ += scheduler_.size();
 }

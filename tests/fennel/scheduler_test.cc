@@ -56,7 +56,7 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
     tariff::MakeBlind(state_->pipelines().first().catalog(), work.bid);
     work.bid.value = value;
     if (fixed_depth) work.terms.fixed_depth = *fixed_depth;
-    auto job = std::make_shared<Job>(
+    auto job = tariff::MakeJob(
         Job::Origin{.id = id, .request_id = id}, now + kDeadline, state_, *state_->pipelines().all().front(),
         *Ranker().Begin(Request(id, {}), state_->pipelines().first().catalog()), work,
         state_->pipelines().first().catalog().enabled(), scheduler_.pace(*state_->pipelines().all().front()));

@@ -84,8 +84,8 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
     ++admitted_;
     const Time due =
         now_ + (work.attempt.time_left > Duration::zero() ? work.attempt.time_left : snapshot_->deadline());
-    auto job = std::make_shared<Job>(Job::Origin{admitted_, admitted_}, due, snapshot_, pipeline(),
-                                     std::move(ranking), work, pipeline().catalog().enabled(), pace());
+    auto job = MakeJob(Job::Origin{admitted_, admitted_}, due, snapshot_, pipeline(), std::move(ranking),
+                       work, pipeline().catalog().enabled(), pace());
     job->set_candidates(candidates_);
     scheduler_->Admit(now_, std::move(job), false, work.terms.trial);
     return admitted_;

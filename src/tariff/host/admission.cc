@@ -127,8 +127,10 @@ void Scheduler::Admit(Time now, JobPtr owned, bool may_bounce, bool trial) {
   WithdrawFailing(now, job);
   if (!knows_places_) job.SplitAtDepths();
   if (lanes_.batch_items() > 0) job.LimitCalls(lanes_.batch_items(), PaceOf(job));
-  const Duration longest = std::min(BoundRoom::Most(lanes_.pooled()), job.pipeline().deadline()) / 2;
-  job.UseTrials(now, Compute{Millis(longest)}, paces_.Of(job.costs().key(0)));
+  if (job.any_listwise()) {
+    const Duration longest = std::min(BoundRoom::Most(lanes_.pooled()), job.pipeline().deadline()) / 2;
+    job.UseTrials(now, Compute{Millis(longest)}, paces_.Of(job.costs().key(0)));
+  }
   MeterStatements(now, job);
   if (trial) ProbeBaseline(now, job);
   ProbeStaleScorers(now, job);

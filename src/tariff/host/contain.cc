@@ -4,10 +4,9 @@
 
 namespace tariff {
 
-absl::Status Contain(absl::FunctionRef<void()> call) {
+absl::Status CaughtError() {
   try {
-    call();
-    return absl::OkStatus();
+    throw;
   } catch (const std::exception& exception) {
     return absl::InternalError(exception.what());
   } catch (...) {

@@ -431,8 +431,8 @@ void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product&
                               ? DepthsOfLeg(pipeline, product.scorers, excluded, time_left - margin, work)
                               : product.depths;
   const DepthSet allowed = depths & ~excluded;
-  auto job = std::make_shared<Job>(origin, now + time_left - margin, snapshot(), pipeline,
-                                   *std::move(ranking), work, allowed, *product.pace);
+  auto job = MakeJob(origin, now + time_left - margin, snapshot(), pipeline, *std::move(ranking), work,
+                     allowed, *product.pace);
   job->set_candidates(request_.candidates().ids_size());
   if (!config_.tells_warm_from_cold) job->IgnoreWarmth();
   if (v1::Explanation* explanation = job->explanation()) {
@@ -474,6 +474,8 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
   frame::Answer& answer = reply.outcome.answer.emplace();
   reply.depth = job.Answer(answer);
   reply.empty = answer.items.empty() && answer.payload.empty() && !(answer.quality.value_or(0) > 0);
+  if (!provisional && answer.payload.size() > KeptAnswer::kMostReusedBytes)
+    answer.bulk = job.ReleasePayload();
   job.HandOff(reply);
   ever_warm_ = ever_warm_ || job.costs().any_warm();
   if (!provisional && ever_warm_) NoteWarmth(now, job, reply);
@@ -489,6 +491,7 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
   if (!provisional && product != nullptr) product->latencies.Add(now - job.arrived());
   answers_ += provisional ? 0 : 1;
   Reply(now, job.origin(), reply);
+  answer.bulk.reset();
 }
 
 void HostRole::Reply(Time now, const Job::Origin& origin, frame::Reply& reply) {

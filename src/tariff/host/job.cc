@@ -32,6 +32,14 @@ absl::Status ErrorOf(const BatchResult& result) {
                                   : absl::InvalidArgumentError(result.malformed);
 }
 
+bool HandsOff(const frame::Work& work) {
+  return work.terms.handoff || (work.tail && work.tail->has_resume());
+}
+
+const Catalog& CatalogOf(const Pipeline& pipeline, const frame::Work& work) {
+  return HandsOff(work) ? pipeline.with_heads() : pipeline.catalog();
+}
+
 int ShortestStage(const Catalog& catalog, int scorer) {
   int items = INT32_MAX;
   for (const Depth& depth : catalog.depths()) {
@@ -41,51 +49,85 @@ int ShortestStage(const Catalog& catalog, int scorer) {
   return items;
 }
 
+template <class T>
+struct PoolAllocator {
+  using value_type = T;
+
+  PoolAllocator() = default;
+  template <class Other>
+  explicit PoolAllocator(PoolAllocator<Other> /*other*/) {}
+  // NOLINTBEGIN(readability-identifier-naming): the standard's names
+  T* allocate(size_t count) { return static_cast<T*>(Pooled::operator new(count * sizeof(T))); }
+  void deallocate(T* block, size_t count) { Pooled::operator delete(block, count * sizeof(T)); }
+  // NOLINTEND(readability-identifier-naming)
+  bool operator==(const PoolAllocator&) const = default;
+};
+
+// A ranking that keeps its catalog alive.
+std::shared_ptr<Ranking> Own(SnapshotPtr snapshot, std::unique_ptr<Ranking> ranking) {
+  auto drop = [kept = std::move(snapshot)](Ranking* done) { delete done; };
+  return {ranking.release(), std::move(drop), PoolAllocator<Ranking>()};
+}
+
 }  // namespace
 
 Job::Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline,
          std::unique_ptr<Ranking> ranking, const frame::Work& work, DepthSet allowed, const Pace& pace)
-    : origin_(origin),
-      due_(due),
-      snapshot_(std::move(snapshot)),
-      pipeline_(pipeline),
-      catalog_(work.terms.handoff || work.tail->has_resume() ? &pipeline.with_heads() : &pipeline.catalog()),
-      ranking_(ranking.release(), [catalog = snapshot_](Ranking* done) { delete done; }),
-      servable_(allowed),
+    : due_(due),
+      steps_(CatalogOf(pipeline, work).depth_count()),
+      catalog_(&CatalogOf(pipeline, work)),
       allowed_(allowed),
+      hold_after_(work.terms.hold_after),
+      origin_(origin),
+      snapshot_(snapshot.get()),
+      pipeline_(pipeline),
+      servable_(allowed),
       kind_(KindOf(work)),
       casualties_(work.attempt.casualties),
-      sampled_(work.bid.study->measure()),
+      answer_items_(work.request.answer_items),
       spend_(work.entry.tenant),
-      costs_(pipeline, work, pace),
-      steps_(catalog().depth_count()) {
-  KeepToArm(work.bid.study->candidate());
-  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
-    if (ranking_->Listwise(scorer)) progress_.SetListwise(scorer);
+      costs_(pipeline, work, pace) {
+  for (int scorer = 0, count = catalog().scorer_count(); scorer < count; ++scorer) {
+    if (!ranking->Listwise(scorer)) continue;
+    progress_.SetListwise(scorer);
+    any_listwise_ = true;
   }
+  ranking_ = Own(std::move(snapshot), std::move(ranking));
   // It may be what shared calls were lost to, or be sent on beside that request. Only its last try runs
   // alone, since one fault gives a casualty to more requests than a host has calls for.
-  for (const Stage& stage : catalog().depths()[kBaseline].stages)
-    isolated_[stage.scorer] = work.attempt.casualties >= kMostCasualties - 1;
+  if (casualties_ >= kMostCasualties - 1) {
+    for (const Stage& stage : catalog().depths()[kBaseline].stages) isolated_ |= ScorerSet{1} << stage.scorer;
+  }
   Refresh();
-  for (int depth = 1; depth < pipeline.catalog().depth_count(); ++depth)
-    steps_.set_worth(depth, {work.bid.value * work.bid.gain[depth]});
-  for (int depth = 1;
-       depth < std::min<ptrdiff_t>(std::ssize(work.terms.later_worth), catalog().depth_count()); ++depth) {
-    if (const Worth later{work.terms.later_worth[depth]}; later > Worth{} && std::isfinite(later.amount))
+  steps_.SetWorths(work.bid.value, work.bid.gain);
+  if (work.request.explain) reasons_ = std::make_unique<Reasons>();
+  const frame::Terms& terms = work.terms;
+  if (work.bid.study || pipeline.staged() || terms.fixed_depth || !terms.later_worth.empty())
+    ReadRareTerms(work);
+  if (HandsOff(work)) BeginLeg(work);
+}
+
+Job::~Job() = default;
+
+void Job::ReadRareTerms(const frame::Work& work) {
+  const wire::Study& study = *work.bid.study;
+  const std::vector<float>& later_worth = work.terms.later_worth;
+  sampled_ = study.measure();
+  KeepToArm(study.candidate());
+  for (int depth = 1; depth < std::min<ptrdiff_t>(std::ssize(later_worth), catalog().depth_count());
+       ++depth) {
+    if (const Worth later{later_worth[depth]}; later > Worth{} && std::isfinite(later.amount))
       steps_.set_worth(depth, worth(depth) + later);
   }
-  if (const std::optional<uint32_t> depth = work.terms.fixed_depth; depth && *depth < steps_.worths().size())
-    FixAt(static_cast<int>(*depth), WhyFixed(pipeline, work, static_cast<int>(*depth)));
-  if (work.bid.study->judge() && !work.terms.fixed_depth) AddJudge(work);
+  const std::optional<uint32_t> fixed = work.terms.fixed_depth;
+  const int depth = static_cast<int>(fixed.value_or(kBaseline));
+  if (fixed && *fixed < steps_.worths().size()) FixAt(depth, WhyFixed(pipeline_, work, depth));
+  if (study.judge() && !fixed) AddJudge(work);
   // Only a pin overrides a caller's estimate.
-  if (!fixed_ || AssignedDepth(pipeline, work.bid) == fixed_depth_) DropLeftOut(work);
-  if (!fixed_ && work.bid.study->holdout()) steered_ = v1::Explanation::HOLDOUT;
-  if (!fixed_ && work.bid.study->has_explored_depth()) steered_ = v1::Explanation::EXPLORED;
-  hold_after_ = work.terms.hold_after;
-  if (work.terms.handoff || work.tail->has_resume()) BeginLeg(work);
-  answer_items_ = work.request.answer_items;
-  if (work.request.explain) explanation_ = std::make_unique<v1::Explanation>();
+  if (!fixed_ || AssignedDepth(pipeline_, work.bid) == depth) DropLeftOut(work);
+  if (fixed_ || !reasons_) return;
+  if (study.holdout()) reasons_->steered = v1::Explanation::HOLDOUT;
+  if (study.has_explored_depth()) reasons_->steered = v1::Explanation::EXPLORED;
 }
 
 void Job::TakeWaste(absl::FunctionRef<void(Probes::Figure, Duration)> charge) {
@@ -104,9 +146,9 @@ void Job::TakeWaste(absl::FunctionRef<void(Probes::Figure, Duration)> charge) {
 
 void Job::Withdraw(DepthSet depths) {
   if (depths == 0) return;
-  withdrawn_ = allowed_ & depths;
+  if (reasons_) reasons_->withdrawn = allowed_ & depths;
+  if (fixed_ && (allowed_ & depths) != 0) NoteStop(v1::Explanation::FAILURE);
   Forgo(depths);
-  if (fixed_ && withdrawn_ != 0) stop_ = v1::Explanation::FAILURE;
 }
 
 bool Job::CanRisk(DepthSet depths) const {
@@ -206,10 +248,10 @@ void Job::PlanScorerAt(int scorer, Compute room, const Pace& pace) {
 // Only the depths on the way count, each with a worth that ignores value and grows more slowly than cost.
 void Job::FixAt(int depth, v1::Explanation::Stop why) {
   fixed_ = true;
-  fixed_depth_ = depth;
+  if (reasons_) reasons_->fixed_depth = depth;
   // No solution can take a job past a fixed baseline, so its first answer is final without waiting for one.
   aimed_ = depth == kBaseline;
-  stop_ = why;
+  NoteStop(why);
   std::array<Compute, kMaxDepths> costs{};
   catalog().Costs(costs_.plan().item, costs);
   DepthSet path = 0;
@@ -266,30 +308,36 @@ void Job::Refresh() {
   NoteChange();
   ready_.reset();
   if (!status_.ok() || (has_baseline_ && target_ == best_)) return;
-  ready_ = ReadyFor(aim(), has_baseline_);
+  const Depth& depth = aim();
+  if (const std::optional<Progress::Claim> claim = NextClaim(depth)) {
+    claim_ = *claim;
+    ready_ = ReadyFor(depth, *claim, has_baseline_);
+  }
 }
 
-std::optional<Job::Ready> Job::ReadyFor(const Depth& depth, bool optional) const {
+inline std::optional<Progress::Claim> Job::NextClaim(const Depth& depth) const {
   const std::optional<Progress::Claim> claim = progress_.Next(depth);
-  if (!claim) return std::nullopt;
-  const Stage& stage = depth.stages[claim->stage];
-  if (costs_.Awaited(stage.scorer) && on_a_lane()) return std::nullopt;
+  return claim && on_a_lane() && costs_.Awaited(depth.stages[claim->stage].scorer) ? std::nullopt : claim;
+}
+
+inline Job::Ready Job::ReadyFor(const Depth& depth, const Progress::Claim& claim, bool optional) const {
+  const Stage& stage = depth.stages[claim.stage];
   const RequestCosts::Sizing sizing = costs_.SizingOf(stage.scorer, optional);
   Ready ready{.scorer = costs_.key(stage.scorer),
-              .items = static_cast<int>(std::min(static_cast<float>(claim->items.size()), sizing.most_items)),
+              .items = static_cast<int>(std::min(static_cast<float>(claim.items.size()), sizing.most_items)),
               .item_cost = sizing.item,
               .item_bound = sizing.bound,
               .item_worst = sizing.worst,
               .stage_items = stage.items,
-              .later_stages = static_cast<int>(depth.stages.size()) - claim->stage - 1,
+              .later_stages = static_cast<int>(depth.stages.size()) - claim.stage - 1,
               .untried = !costs_.Tried(stage.scorer),
               .optimistic = costs_.plan().item[stage.scorer] < sizing.item,
-              .alone = sizing.alone || isolated_[stage.scorer]};
-  if (progress_.listwise(stage.scorer)) ready.AsOneItem(claim->items.size());
+              .alone = sizing.alone || Has(isolated_, stage.scorer)};
+  if (progress_.listwise(stage.scorer)) ready.AsOneItem(claim.items.size());
   const Stage& first = catalog().depths()[target_].stages.front();
-  if (claim->stage == 0 && !ready.alone && first.scorer == stage.scorer &&
+  if (claim.stage == 0 && !ready.alone && first.scorer == stage.scorer &&
       (optional || ready.later_stages == 0))
-    ready.onward_items = std::max(first.items - claim->items.end, 0);
+    ready.onward_items = std::max(first.items - claim.items.end, 0);
   return ready;
 }
 
@@ -297,8 +345,10 @@ std::optional<Job::Ready> Job::Onward() const {
   const Depth& target = catalog().depths()[target_];
   if (!status_.ok() || target_ == best_ || (!has_baseline_ && (aim().stages.size() > 1 || ready_)))
     return std::nullopt;
-  const std::optional<Ready> ready = ReadyFor(target, true);
-  return ready && !ready->alone ? ready : std::nullopt;
+  const std::optional<Progress::Claim> claim = NextClaim(target);
+  if (!claim) return std::nullopt;
+  const Ready ready = ReadyFor(target, *claim, true);
+  return ready.alone ? std::nullopt : std::optional(ready);
 }
 
 void Job::BuildSteps(Steps::Limits limits) {
@@ -307,21 +357,14 @@ void Job::BuildSteps(Steps::Limits limits) {
   steps_.Build(remaining, baseline_left_, allowed_, best_, limits);
 }
 
-bool Job::Aim(const Knapsack::Choice& choice, Price price) {
-  const v1::Explanation::Stop stop = StopFor(choice.next);
-  aimed_ = true;
-  spare_ = choice.spare;
-  standing_ = choice.standing;
-  // The queue lists neither of these before the baseline is done.
-  if (has_baseline_) NoteChange();
-  const int planned = target_;
-  if (choice.steps > 0 || best_ == kBaseline) cleared_ = price;
-  target_ = steps_.DepthAfter(choice.steps, best_);
-  targets_ |= DepthSet{1} << target_;
+bool Job::Reaim(int planned, Ledger::Step::Fate next) {
   if (target_ != planned) Refresh();
-  // A step that was turned down drops out of reach as the work goes on, and is still why the job stops.
-  const bool news = stop != v1::Explanation::DEEPEST || worth(target_) > worth(planned);
-  if (news && !fixed_ && stop_ != v1::Explanation::FAILURE && stop_ != v1::Explanation::BUSY) stop_ = stop;
+  if (reasons_ && !fixed_) {
+    v1::Explanation::Stop& stop = reasons_->stop;
+    // A step that was turned down drops out of reach as the work goes on, and is still why the job stops.
+    const bool news = StopFor(next) != v1::Explanation::DEEPEST || worth(target_) > worth(planned);
+    if (news && stop != v1::Explanation::FAILURE && stop != v1::Explanation::BUSY) stop = StopFor(next);
+  }
   return worth(target_) < worth(planned);
 }
 
@@ -330,12 +373,12 @@ void Job::Stop(v1::Explanation::Stop stop) {
   allowed_ = 0;
   steps_.Invalidate();
   target_ = best_;
-  stop_ = stop;
+  NoteStop(stop);
   Refresh();
 }
 
 void Job::Isolate(int scorer) {
-  isolated_.set(scorer);
+  isolated_ |= ScorerSet{1} << scorer;
   Refresh();
 }
 
@@ -349,18 +392,18 @@ void Job::FailFrom(int item, const BatchResult& result) {
     if (!progress_.EndsBefore(catalog().depths()[depth], item)) allowed_ &= ~(DepthSet{1} << depth);
   }
   while (target_ != kBaseline && !Has(allowed_, target_)) target_ = catalog().depths()[target_].parent;
-  stop_ = result.busy ? v1::Explanation::BUSY : v1::Explanation::FAILURE;
-  if (worth(target_) <= worth(best_)) return Stop(stop_);
+  const v1::Explanation::Stop stop = result.busy ? v1::Explanation::BUSY : v1::Explanation::FAILURE;
+  if (worth(target_) <= worth(best_)) return Stop(stop);
+  NoteStop(stop);
   steps_.Invalidate();
   Refresh();
 }
 
 absl::Status Job::Open() {
-  const std::optional<Progress::Claim> claim = progress_.Next(aim());
-  if (!claim || !claim->opens) return absl::OkStatus();
-  const bool overwrites = has_baseline_ && claim->stage < std::ssize(catalog().depths()[kBaseline].stages);
+  if (!ready_ || !claim_.opens) return absl::OkStatus();
+  const bool overwrites = has_baseline_ && claim_.stage < std::ssize(catalog().depths()[kBaseline].stages);
   if (overwrites && !baseline_) status_.Update(ConcludeAt(kBaseline, kept_baseline_));
-  absl::Status opened = OpenStage(claim->stage);
+  absl::Status opened = OpenStage(claim_.stage);
   if (!has_baseline_) status_.Update(opened);
   if (!opened.ok()) Stop(v1::Explanation::FAILURE);
   return opened;
@@ -368,13 +411,14 @@ absl::Status Job::Open() {
 
 Batch Job::Take(int items, bool optional) {
   const Depth& depth = catalog().depths()[optional ? target_ : kBaseline];
-  Progress::Claim claim = progress_.Next(depth).value_or(Progress::Claim{});
+  const bool is_ready = ready_ && optional == has_baseline_;
+  Progress::Claim claim = is_ready ? claim_ : progress_.Next(depth).value_or(Progress::Claim{});
   const int scorer = depth.stages[claim.stage].scorer;
   const bool whole = progress_.listwise(scorer);
   const int end = claim.items.begin + items;
   if (!whole && end < ranking_->Length().value_or(claim.items.end)) claim.items.end = end;
-  const std::optional<Ready> ready = optional == has_baseline_ ? ready_ : Onward();
-  const Compute cost = ready.value_or(Ready{}).item_cost * static_cast<float>(items);
+  const Compute item = is_ready ? ready_->item_cost : Onward().value_or(Ready{}).item_cost;
+  const Compute cost = item * static_cast<float>(items);
   costs_.OnTake(scorer, claim.items.size());
   progress_.Take(depth, claim);
   if (has_baseline_) progress_.Commit();

@@ -1,14 +1,15 @@
 #pragma once
 
 #include <algorithm>
-#include <bitset>
 #include <memory>
 #include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
 #include "absl/functional/function_ref.h"
 #include "tariff/cost/request_costs.h"
+#include "tariff/host/counted.h"
 #include "tariff/host/failing_scorers.h"
 #include "tariff/host/job_spend.h"
 #include "tariff/host/knapsack.h"
@@ -16,16 +17,17 @@
 #include "tariff/host/progress.h"
 #include "tariff/host/steps.h"
 #include "tariff/host/write_times.h"
+#include "tariff/mesh/pooled.h"
 #include "tariff/mesh/role.h"
 
 namespace tariff {
 
 class Job;
-using JobPtr = std::shared_ptr<Job>;
+using JobPtr = Counted<Job>;
 
 // One request on a host: the depth that it aims for, and its ranking. It joins its `RequestCosts` to its
 // `Progress`, which gives its `Steps` and the items that are ready.
-class Job : public std::enable_shared_from_this<Job> {
+class Job final : public Pooled {
  public:
   // Its place in its queue: by deadline, and then by arrival.
   using Rank = std::pair<Time, uint64_t>;
@@ -33,7 +35,8 @@ class Job : public std::enable_shared_from_this<Job> {
   struct Tally {
     double baseline_left = 0;
     double left = 0;
-    std::vector<Job*> changed;
+    // The first of a list, in no order.
+    Job* changed = nullptr;
   };
   struct Origin {
     uint64_t id = 0;
@@ -78,14 +81,16 @@ class Job : public std::enable_shared_from_this<Job> {
   // this host may aim for, which for a handoff are those of host/handoff.h.
   Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline,
       std::unique_ptr<Ranking> ranking, const frame::Work& work, DepthSet allowed, const Pace& pace);
+  Job(const Job&) = delete;
+  Job& operator=(const Job&) = delete;
+  ~Job();
 
   const Origin& origin() const { return origin_; }
   // When it is to leave. A baseline may go on into the time that is kept for a handoff.
   Time due() const { return due_; }
   Time baseline_due() const { return due_ + reserved(); }
   const Rank& rank() const { return listing_.rank; }
-  // While it is queued.
-  JobPtr Share() const { return listing_.self; }
+  JobPtr Share() { return JobPtr(this); }
   bool queued() const { return listing_.tally != nullptr; }
   // A `busy` host has several requests in each period of writes.
   void Arrive(Time now, bool busy) {
@@ -119,6 +124,7 @@ class Job : public std::enable_shared_from_this<Job> {
   void Reprice(const Pace& pace);
   // Takes up the ranker's timings of listwise scorers. A stage is hard to run if it is over `longest`.
   void UseTrials(Time now, Compute longest, Pace& pace);
+  bool any_listwise() const { return any_listwise_; }
   // These five are for probes, and number scorers as the job's own catalog does.
   void Trust(int scorer, bool timed);
   void Forgo(DepthSet depths);
@@ -145,11 +151,23 @@ class Job : public std::enable_shared_from_this<Job> {
     return steps_.hull();
   }
   // Aims for those of them that were chosen. Returns whether that gives up worth that was planned before.
-  bool Aim(const Knapsack::Choice& choice, Price price);
+  bool Aim(const Knapsack::Choice& choice, Price price) {
+    aimed_ = true;
+    spare_ = choice.spare;
+    standing_ = choice.standing;
+    // The queue lists neither of these before the baseline is done.
+    if (has_baseline_) NoteChange();
+    if (choice.steps > 0 || best_ == kBaseline) cleared_ = price;
+    const int planned = std::exchange(target_, steps_.DepthAfter(choice.steps, best_));
+    targets_ |= DepthSet{1} << target_;
+    return (target_ != planned || reasons_) && Reaim(planned, choice.next);
+  }
   // The lane time that its aim leaves before it is due.
   Compute spare() const { return spare_; }
   // What its allowance takes from that.
-  void set_withheld(Compute withheld) { withheld_ = withheld; }
+  void set_withheld(Compute withheld) {
+    if (reasons_) reasons_->withheld = withheld;
+  }
   // As of the last solution.
   const std::optional<Knapsack::Standing>& standing() const { return standing_; }
   // The price that its last step cleared; without steps, the one that they failed to.
@@ -202,6 +220,8 @@ class Job : public std::enable_shared_from_this<Job> {
   Duration spent() const { return spend_.all(); }
   // It has left the host.
   void Close() { closed_ = true; }
+  // Whether either of the next two may give anything.
+  bool MayOwe() const { return closed_ && (costs_.probes() || spend_.has_tenant()); }
   // Once it has left: the lane time that its matcher has yet to hear of, if it has a tenant.
   std::optional<wire::Overage> TakeOverage() { return closed_ ? spend_.TakeOverage() : std::nullopt; }
   // Once it has left: what its probes have wasted since this was last asked.
@@ -214,10 +234,12 @@ class Job : public std::enable_shared_from_this<Job> {
   // Fills in that ranking, and the explanation if the request asked for one. Returns its depth.
   // The answer views the job.
   int Answer(frame::Answer& answer);
+  // After its final Answer: the owner of that answer's payload, which stays where it is unless it is short.
+  frame::Bulk ReleasePayload();
   // What the ranking has passed over, whichever depth it is answered at.
   std::string Warning() const;
-  bool answered() const { return baseline_.has_value() || resumed(); }
-  v1::Explanation* explanation() { return explanation_.get(); }
+  bool answered() const { return baseline_ || resumed(); }
+  v1::Explanation* explanation() { return reasons_ ? &reasons_->explanation : nullptr; }
 
   // job_handoff.cc
   // Another host has run its first stages, and answered.
@@ -233,12 +255,14 @@ class Job : public std::enable_shared_from_this<Job> {
 
  private:
   friend class JobQueue;
+  friend JobPtr;
   struct Listing {
     // Null unless it is in a queue.
     Tally* tally = nullptr;
     Rank rank{};
     // The queue's share of it.
     JobPtr self{};
+    Job* next_changed = nullptr;
     // The lists that it is in.
     bool changed = false;
     bool baseline = false;
@@ -259,6 +283,30 @@ class Job : public std::enable_shared_from_this<Job> {
     Duration reserved{};
   };
 
+  // What only an explanation needs.
+  struct Reasons {
+    v1::Explanation explanation;
+    v1::Explanation::Stop stop = v1::Explanation::DEEPEST;
+    // The experiment that chose its depth, by making up the worths.
+    std::optional<v1::Explanation::Stop> steered;
+    int fixed_depth = kBaseline;
+    DepthSet withdrawn = 0;
+    Compute withheld;
+  };
+
+  // What its ranking gave at one depth.
+  struct Conclusion final : Pooled {
+    Ranked ranked;
+  };
+  using ConclusionPtr = std::unique_ptr<Conclusion>;
+
+  // The parts of the work that few requests have.
+  void ReadRareTerms(const frame::Work& work);
+  void NoteStop(v1::Explanation::Stop stop) {
+    if (reasons_) reasons_->stop = stop;
+  }
+  // The rest of Aim, which most solutions leave nothing for.
+  bool Reaim(int planned, Ledger::Step::Fate next);
   void BeginLeg(const frame::Work& work);
   // Has the ranking name what it keeps, if it has stopped at a head that is sold.
   absl::Status EndFirstLeg();
@@ -272,85 +320,97 @@ class Job : public std::enable_shared_from_this<Job> {
   // The best of these depths that can be answered at, or else the baseline.
   int BestOf(DepthSet depths) const;
   Compute CostOf(int depth) const;
-  absl::Status ConcludeAt(int depth, std::optional<Ranked>& ranked) const;
+  absl::Status ConcludeAt(int depth, ConclusionPtr& conclusion) const;
   Worth worth(int depth) const { return steps_.worth(depth); }
   // After any change of progress or aim.
   void Refresh();
   void NoteChange() {
-    if (queued() && !std::exchange(listing_.changed, true)) listing_.tally->changed.push_back(this);
+    if (queued() && !std::exchange(listing_.changed, true))
+      listing_.next_changed = std::exchange(listing_.tally->changed, this);
   }
   void BuildSteps(Steps::Limits limits);
-  std::optional<Ready> ReadyFor(const Depth& depth, bool optional) const;
+  Ready ReadyFor(const Depth& depth, const Progress::Claim& claim, bool optional) const;
+  // Nothing if lanes must first finish what they hold.
+  std::optional<Progress::Claim> NextClaim(const Depth& depth) const;
+  void AddRareFields(frame::Answer& answer);
   void MeasureQuality(v1::Measured& measured) const;
-  void Explain(int reached_depth, v1::Explanation& explanation) const;
+  void Explain(const Reasons& reasons, v1::Explanation& explanation) const;
 
+  // Members are in the order of how often they are used. Each solution reads or writes those up to `steps_`.
   Listing listing_;
-  std::optional<Ready> ready_;
-  Origin origin_;
-  Time arrived_;
   Time due_;
+  // Null unless the request asks for an explanation.
+  std::unique_ptr<Reasons> reasons_;
+  // Every depth that it has aimed for.
+  DepthSet targets_ = 0;
+  // Of the depths that it has reached on its way, the one that is worth most.
+  int best_ = kBaseline;
+  int target_ = kBaseline;
+  Compute baseline_left_;
+  Compute left_;
+  Price cleared_;
+  Compute spare_;
+  std::optional<Knapsack::Standing> standing_;
+  absl::Status status_;
+  int owners_ = 0;
+  bool fixed_ = false;
+  bool has_baseline_ = false;
+  bool aimed_ = false;
+  bool closed_ = false;
+  Steps steps_;
+
+  // Each call uses these.
+  std::optional<Ready> ready_;
+  // The items that `ready_` is of.
+  Progress::Claim claim_;
+  // The pipeline's, which in a handoff has its heads, or else `with_judge_`.
+  const Catalog* catalog_;
+  // Lanes share it, since a call that hangs may outlast the host. It keeps the snapshot alive.
+  std::shared_ptr<Ranking> ranking_;
+  DepthSet allowed_;
+  DepthSet completed_ = 0;
+  // The scorers whose calls it shares with no other request, since one that it shared has failed.
+  ScorerSet isolated_ = 0;
+  bool lost_a_call_ = false;
+  bool notes_warmth_ = true;
+  bool any_listwise_ = false;
+  Time arrived_;
   WriteTimes write_times_;
   std::optional<Duration> hold_after_;
-  SnapshotPtr snapshot_;
-  const Pipeline& pipeline_;
-  // For a request that is to be judged: the catalog with the judge's stage as a last depth.
-  std::unique_ptr<const Catalog> with_judge_;
-  // That, or the pipeline's, which in a handoff has its heads.
-  const Catalog* catalog_;
   std::unique_ptr<Leg> leg_;
-  std::shared_ptr<Ranking> ranking_;
+  // Kept because deeper work may overwrite what the ranking would need to give it again.
+  ConclusionPtr baseline_;
   Progress progress_;
+
+  // These are used when it comes and when it leaves.
+  Origin origin_;
+  const Snapshot* snapshot_;
+  const Pipeline& pipeline_;
   DepthSet servable_;
-  DepthSet allowed_;
-  DepthSet withdrawn_ = 0;
   RequestKind kind_;
   uint32_t casualties_;
   int candidates_ = 0;
+  uint32_t answer_items_;
+  int concluded_ = kBaseline;
   // Its side of any staged change.
   bool candidate_ = false;
-  bool fixed_ = false;
-  int fixed_depth_ = kBaseline;
-  bool has_baseline_ = false;
-  bool aimed_ = false;
-  // The depths that it has reached on its way, and the one of them that is worth most.
-  DepthSet completed_ = 0;
-  int best_ = kBaseline;
-  int target_ = kBaseline;
-  Price cleared_;
-  Compute spare_;
-  Compute withheld_;
-  std::optional<Knapsack::Standing> standing_;
-  Compute baseline_left_;
-  Compute left_;
-  v1::Explanation::Stop stop_ = v1::Explanation::DEEPEST;
-  // The experiment that chose its depth, by making up the worths.
-  std::optional<v1::Explanation::Stop> steered_;
-
-  absl::Status status_;
-  bool lost_a_call_ = false;
-  bool closed_ = false;
   bool sampled_ = false;
-  bool notes_warmth_ = true;
-  // The scorers whose calls it shares with no other request, since one that it shared has failed.
-  std::bitset<kMaxScorers> isolated_;
-  // Every depth that it has aimed for.
-  DepthSet targets_ = 0;
-
+  // Its final answer, if that is deeper than the baseline.
+  ConclusionPtr deeper_;
+  // The baseline, taken before it was asked for, because a longer list was about to replace its last stage.
+  ConclusionPtr kept_baseline_;
+  // For a request that is to be judged: the catalog with the judge's stage as a last depth.
+  std::unique_ptr<const Catalog> with_judge_;
+  // The name of its last answer's depth, where a candidate has its own.
+  std::unique_ptr<std::string> own_name_;
   JobSpend spend_;
+  // It comes last, since its end is unused.
   RequestCosts costs_;
-  Steps steps_;
-
-  // Kept because deeper work may overwrite what the ranking would need to give it again.
-  std::optional<Ranked> baseline_;
-  // The same, taken before it was asked for, because a longer list was about to replace its last stage.
-  std::optional<Ranked> kept_baseline_;
-  // Its final answer, if that is deeper.
-  std::optional<Ranked> deeper_;
-  int concluded_ = kBaseline;
-  uint32_t answer_items_ = 0;
-  // Of the depth of its last answer, where a candidate has its own.
-  std::string own_name_;
-  std::unique_ptr<v1::Explanation> explanation_;
 };
+
+template <class... Arguments>
+JobPtr MakeJob(Arguments&&... arguments) {
+  return JobPtr(new Job(std::forward<Arguments>(arguments)...));
+}
 
 }  // namespace tariff

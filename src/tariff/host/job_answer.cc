@@ -1,6 +1,7 @@
 // A job's answer: its ranking, what was measured, and its explanation.
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/depth_names.h"
@@ -29,31 +30,32 @@ absl::Status Trim(Ranked& ranked, uint32_t wanted) {
 
 }  // namespace
 
-absl::Status Job::ConcludeAt(int depth, std::optional<Ranked>& ranked) const {
+absl::Status Job::ConcludeAt(int depth, ConclusionPtr& conclusion) const {
   if (depth == kBaseline && kept_baseline_) {
-    ranked = kept_baseline_;
+    conclusion = std::make_unique<Conclusion>(*kept_baseline_);
     return absl::OkStatus();
   }
-  if (absl::Status concluded = Contain([&] { ranked = ranking_->Conclude(catalog().depths()[depth]); });
-      !concluded.ok()) {
-    return concluded;
+  ConclusionPtr made;
+  absl::Status status = Contain([&] {
+    made.reset(new Conclusion{{}, ranking_->Conclude(catalog().depths()[depth])});
+  });
+  if (status.ok()) status = Trim(made->ranked, answer_items_);
+  if (!status.ok()) return status;
+  const size_t bytes = made->ranked.payload.size() + kMostItemBytes * made->ranked.items.size();
+  if (bytes > kMaxRankedBytes) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("the answer would be ", bytes, " bytes, and the limit is ", kMaxRankedBytes));
   }
-  if (absl::Status trimmed = ranked ? Trim(*ranked, answer_items_) : absl::OkStatus(); !trimmed.ok()) {
-    ranked.reset();
-    return trimmed;
-  }
-  const size_t bytes = ranked ? ranked->payload.size() + kMostItemBytes * ranked->items.size() : 0;
-  if (bytes <= kMaxRankedBytes) return absl::OkStatus();
-  ranked.reset();
-  return absl::InvalidArgumentError(
-      absl::StrCat("the answer would be ", bytes, " bytes, and the limit is ", kMaxRankedBytes));
+  conclusion = std::move(made);
+  return status;
 }
 
 int Job::BestOf(DepthSet depths) const {
   int best = kBaseline;
   Worth most = worth(resumed() ? pipeline_.splits().heads()[leg_->head.value_or(0)].depth : kBaseline);
-  for (const int depth : catalog().parents_first()) {
-    if (Has(depths & servable_, depth) && (worth(depth) > most || (depth == best_ && worth(depth) == most)) &&
+  for (DepthSet rest = depths & servable_; rest != 0; rest &= rest - 1) {
+    const int depth = std::countr_zero(rest);
+    if ((worth(depth) > most || (depth == best_ && worth(depth) == most)) &&
         progress_.Completes(catalog().depths()[depth])) {
       best = depth;
       most = worth(depth);
@@ -70,7 +72,7 @@ absl::Status Job::Conclude(bool baseline) {
   for (; concluded_ != kBaseline; concluded_ = BestOf(left)) {
     first.Update(ConcludeAt(concluded_, deeper_));
     if (deeper_) return first.ok() ? kept : first;
-    stop_ = v1::Explanation::FAILURE;
+    NoteStop(v1::Explanation::FAILURE);
     left &= ~(DepthSet{1} << concluded_);
   }
   if (!answered()) status_.Update(ConcludeAt(kBaseline, baseline_));
@@ -81,48 +83,61 @@ absl::Status Job::Conclude(bool baseline) {
 
 std::string Job::Warning() const {
   std::string warning;
-  Contain([&] { warning = ranking_->Warning(); }).IgnoreError();
-  return warning.empty() ? warning : AsCause(warning);
+  Contain([&] {
+    if (const std::string said = ranking_->Warning(); !said.empty()) warning = AsCause(said);
+  }).IgnoreError();
+  return warning;
 }
 
 int Job::Answer(frame::Answer& answer) {
-  const std::optional<Ranked>& ranked = deeper_ ? deeper_ : baseline_;
-  if (ranked) {
-    answer.items = frame::Packed<uint64_t>::Of(ranked->items);
-    answer.scores = frame::Packed<float>::Of(ranked->scores);
-    answer.payload = ranked->payload;
-    answer.quality = ranked->quality;
+  std::string warning;
+  if (const Conclusion* conclusion = deeper_ ? deeper_.get() : baseline_.get()) {
+    const Ranked& ranked = conclusion->ranked;
+    answer.items = frame::Packed<uint64_t>::Of(ranked.items);
+    answer.scores = frame::Packed<float>::Of(ranked.scores);
+    answer.payload = ranked.payload;
+    answer.quality = ranked.quality;
+    if (!ranked.warning.empty()) warning = AsCause(ranked.warning);
   }
-  std::string warning = ranked && !ranked->warning.empty() ? AsCause(ranked->warning) : "";
-  if (warning.empty()) warning = Warning();
-  if (!warning.empty()) answer.tail.Edit().set_warning(std::move(warning));
+  if (std::string own = warning.empty() ? Warning() : std::move(warning); !own.empty())
+    answer.tail.Edit().set_warning(std::move(own));
   answer.depth = catalog().depths()[concluded_].name;
-  if (sampled_ || costs_.callers_costs()) costs_.Report(*answer.tail.Edit().mutable_measured(), sampled_);
-  if (sampled_ && !resumed()) MeasureQuality(*answer.tail.Edit().mutable_measured());
-  if (explanation_) Explain(concluded_, *answer.tail.Edit().mutable_explanation() = *explanation_);
-  if (candidate_) {
-    v1::Answer& tail = answer.tail.Edit();
-    tail.mutable_depth()->assign(answer.depth);
-    MarkCandidatesNames(pipeline_, tail);
-    answer.depth = own_name_ = std::exchange(*tail.mutable_depth(), {});
-  }
+  if (sampled_ || costs_.callers_costs() || reasons_ || candidate_) AddRareFields(answer);
   return concluded_;
+}
+
+void Job::AddRareFields(frame::Answer& answer) {
+  v1::Answer& tail = answer.tail.Edit();
+  if (sampled_ || costs_.callers_costs()) costs_.Report(*tail.mutable_measured(), sampled_);
+  if (sampled_ && !resumed()) MeasureQuality(*tail.mutable_measured());
+  if (reasons_) Explain(*reasons_, *tail.mutable_explanation() = reasons_->explanation);
+  if (!candidate_) return;
+  tail.mutable_depth()->assign(answer.depth);
+  MarkCandidatesNames(pipeline_, tail);
+  own_name_ = std::make_unique<std::string>(std::exchange(*tail.mutable_depth(), {}));
+  answer.depth = *own_name_;
+}
+
+frame::Bulk Job::ReleasePayload() {
+  Conclusion* conclusion = deeper_ ? deeper_.get() : baseline_.get();
+  return conclusion != nullptr ? frame::MakeBulk(std::move(conclusion->ranked.payload)) : frame::Bulk();
 }
 
 // A figure that the ranking fails to give is only missing from a sample.
 void Job::MeasureQuality(v1::Measured& measured) const {
-  std::optional<Ranked> again;
+  ConclusionPtr again;
   if (!baseline_) ConcludeAt(kBaseline, again).IgnoreError();
-  if (const std::optional<Ranked>& baseline = baseline_ ? baseline_ : again; baseline && baseline->quality)
-    measured.set_baseline_quality(*baseline->quality);
+  if (const ConclusionPtr& baseline = baseline_ ? baseline_ : again; baseline && baseline->ranked.quality)
+    measured.set_baseline_quality(*baseline->ranked.quality);
   if (!Judged() || concluded_ != catalog().depths().back().parent) return;
-  std::optional<Ranked> judged;
+  ConclusionPtr judged;
   ConcludeAt(best_, judged).IgnoreError();
-  if (judged && judged->score) measured.set_verdict(*judged->score);
+  if (judged && judged->ranked.score) measured.set_verdict(*judged->ranked.score);
 }
 
 // The steps up to the depth that was reached, and those that would have come next.
-void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
+void Job::Explain(const Reasons& reasons, v1::Explanation& explanation) const {
+  const int reached_depth = concluded_;
   std::array<Compute, kMaxDepths> costs{};
   const UnitCosts forecast = costs_.Forecast();
   DepthSet untried = 0;
@@ -150,7 +165,7 @@ void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
                                         worth(bought ? start : reached_depth))) {
       v1::Explanation::Step& shown = *explanation.add_steps();
       shown.set_depth(catalog().depths()[step.depth].name);
-      shown.set_worth(fixed_ || steered_ ? 0 : step.worth.amount);
+      shown.set_worth(fixed_ || reasons.steered ? 0 : step.worth.amount);
       shown.set_cost_ms(step.cost.amount);
       shown.set_bought(bought);
     }
@@ -158,9 +173,9 @@ void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
   }
   // Depths that never fitted were not offered to the knapsack.
   const bool more = !explanation.steps().empty() && !explanation.steps().rbegin()->bought();
-  const bool below_pin = stop_ == v1::Explanation::PINNED && reached_depth != fixed_depth_;
-  const v1::Explanation::Stop stop = below_pin ? v1::Explanation::DEEPEST : stop_;
-  explanation.set_stop(stop == v1::Explanation::DEEPEST ? steered_.value_or(stop) : stop);
+  const bool below_pin = reasons.stop == v1::Explanation::PINNED && reached_depth != reasons.fixed_depth;
+  const v1::Explanation::Stop stop = below_pin ? v1::Explanation::DEEPEST : reasons.stop;
+  explanation.set_stop(stop == v1::Explanation::DEEPEST ? reasons.steered.value_or(stop) : stop);
   if (!more) return;
   const auto next = std::ranges::find(explanation.steps(), false, &v1::Explanation::Step::bought);
   const bool too_long = stop == v1::Explanation::DEADLINE || stop == v1::Explanation::DEEPEST ||
@@ -169,9 +184,9 @@ void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
   if (!too_long) return;
   const bool failing =
       stop == v1::Explanation::DEEPEST &&
-      Has(withdrawn_, catalog().FindDepth(explanation.steps().rbegin()->depth()).value_or(0));
+      Has(reasons.withdrawn, catalog().FindDepth(explanation.steps().rbegin()->depth()).value_or(0));
   const Compute lacking = Compute{next->cost_ms()} - spare_;
-  const bool withheld = lacking > Compute{} && lacking <= withheld_;
+  const bool withheld = lacking > Compute{} && lacking <= reasons.withheld;
   explanation.set_stop(failing    ? v1::Explanation::FAILURE
                        : withheld ? v1::Explanation::BUDGET
                                   : v1::Explanation::DEADLINE);

@@ -66,7 +66,7 @@ inline void JobQueue::List(Job& job, bool baseline, bool optional) {
 }
 
 void JobQueue::ListChanged() {
-  for (Job* job : tally_.changed) {
+  for (Job* job = tally_.changed; job != nullptr; job = job->listing_.next_changed) {
     Job::Listing& listing = job->listing_;
     listing.changed = false;
     const bool new_baseline = listing.baseline && job->has_baseline();
@@ -76,7 +76,7 @@ void JobQueue::ListChanged() {
     }
     List(*job, !job->has_baseline(), job->has_baseline() && job->ready());
   }
-  tally_.changed.clear();
+  tally_.changed = nullptr;
 }
 
 Job* JobQueue::TakeFirstProgressed() {

@@ -32,7 +32,7 @@ class JobQueue {
   void Add(JobPtr job);
   [[nodiscard]] JobPtr Remove(Job& job);
   void Update() {
-    if (!tally_.changed.empty()) ListChanged();
+    if (tally_.changed != nullptr) ListChanged();
   }
 
   // These three are by deadline.

@@ -14,12 +14,15 @@ namespace tariff {
 // The lane time that one request has taken, and how much of it its tenant has been charged.
 class JobSpend {
  public:
-  explicit JobSpend(std::string_view tenant) : tenant_(tenant) {}
+  explicit JobSpend(std::string_view tenant) {
+    if (!tenant.empty()) tenant_ = tenant;
+  }
 
   void Add(Duration took, bool optional) {
     spent_.all += took;
     if (!optional) spent_.baseline += took;
   }
+  bool has_tenant() const { return !tenant_.empty(); }
   Duration all() const { return spent_.all; }
 
   // What its matcher has yet to hear of, if it has a tenant.

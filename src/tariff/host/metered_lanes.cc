@@ -146,10 +146,9 @@ bool MeteredLanes::HasRoom(Time now, Duration length) {
   });
 }
 
-std::shared_ptr<const Job> MeteredLanes::Holder() const {
-  if (held_.job.expired()) return nullptr;
-  std::shared_ptr<const Job> job = held_.job.lock();
-  return job != nullptr && !job->costs().Tried(held_.scorer) ? job : nullptr;
+const Job* MeteredLanes::Holder() const {
+  return held_.job && !held_.job.last() && !held_.job->costs().Tried(held_.scorer) ? held_.job.get()
+                                                                                   : nullptr;
 }
 
 // While a run goes on, older spend leaves the window, so even a busy host may have room for a long one.
@@ -181,7 +180,7 @@ bool MeteredLanes::RoomBeside(Time now, const Job& holder, Duration held, Durati
   return true;
 }
 
-bool MeteredLanes::Hold(Time now, const std::shared_ptr<Job>& job, int scorer, Duration length) {
+bool MeteredLanes::Hold(Time now, const JobPtr& job, int scorer, Duration length) {
   if (Holder() != nullptr || !RoomBeside(now, *job, length, {})) return false;
   held_ = {job, scorer, length};
   return true;
@@ -412,9 +411,10 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
     if (!states_[best].idle() || balance > most) std::tie(best, most) = std::pair(lane, balance);
   });
   const Permit permit = AskLanes(now, best, wish);
-  if (!permit || (!MayOverrun(now) && held_.job.expired())) return permit;
+  if (!permit || (!MayOverrun(now) && !held_.job)) return permit;
   const Duration length = wish.fixed + permit.items;
-  const std::shared_ptr<const Job> holder = Holder();
+  const Job* holder = Holder();
+  if (holder == nullptr) held_.job = nullptr;
   const bool room = length <= RoomAfterOverrun(now).value_or(length) &&
                     (holder == nullptr || RoomBeside(now, *holder, held_.length, length));
   if (!room) return {.start = now + kOverrunRetry};
@@ -427,7 +427,7 @@ inline Call MeteredLanes::CallOf(Running& running) {
   if (running.bound > call.limit && !interruptible()) call.limit = running.bound;
   if (running.parts.size() > 1) call.batches.reserve(running.parts.size());
   for (Part& part : running.parts) call.batches.push_back(std::move(part.batch));
-  if (!held_.job.expired() && running.parts.front().job == Holder()) call.stated = held_.length;
+  if (held_.job && running.parts.front().job.get() == Holder()) call.stated = held_.length;
   return call;
 }
 

@@ -113,7 +113,7 @@ class MeteredLanes {
   bool HasRoom(Time now, Duration length);
   // Keeps room in the whole host's windows for a run of `length`, until the job has tried the scorer or
   // ended, if there is that much and no other job has any.
-  bool Hold(Time now, const std::shared_ptr<Job>& job, int scorer, Duration length);
+  bool Hold(Time now, const JobPtr& job, int scorer, Duration length);
   // What a call costs beyond its items.
   void SetFixed(Time now, Duration fixed);
   double allowance() const { return allowance_; }
@@ -298,7 +298,7 @@ class MeteredLanes {
     return Working(now) < count() ? RoomAfterOverrun(now) : std::nullopt;
   }
   // The job that room is held for, if any.
-  std::shared_ptr<const Job> Holder() const;
+  const Job* Holder() const;
   // Whether every window to come has room for the `holder`'s run, the calls under way and one of `length`.
   bool RoomBeside(Time now, const Job& holder, Duration held, Duration length) const;
   void Interrupt(Time now, int lane);
@@ -315,7 +315,7 @@ class MeteredLanes {
   double unsaved_ = 1;
   double for_depth_ = 1;
   struct {
-    std::weak_ptr<const Job> job;
+    JobPtr job;
     int scorer = 0;
     Duration length{};
   } held_;

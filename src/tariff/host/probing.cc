@@ -66,10 +66,9 @@ RequestCosts::Room Scheduler::FindRoom(Time now, Job& job, int scorer, Duration 
   using enum RequestCosts::Room;
   // Under a divided budget the host's allowance may be lent out while an item runs past its lease.
   const bool whole_host = !job.snapshot().DividesBudgets();
-  const RequestCosts::Room room = lanes_.HasRoom(now, run) ? kOnALane
-                                  : whole_host && lanes_.Hold(now, job.shared_from_this(), scorer, run)
-                                      ? kHeld
-                                      : kNone;
+  const RequestCosts::Room room = lanes_.HasRoom(now, run)                                   ? kOnALane
+                                  : whole_host && lanes_.Hold(now, job.Share(), scorer, run) ? kHeld
+                                                                                             : kNone;
   // No window holds more of an item than a window, however long it is.
   const double share =
       Seconds(std::min(run, kWindow)) / (lanes_.allowance() * (whole_host ? lanes_.count() : 1));

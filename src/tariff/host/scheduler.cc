@@ -164,6 +164,7 @@ bool Scheduler::NoteWorstCase(Time now, const MeteredLanes::Running& call, const
 }
 
 void Scheduler::Settle(Time now, Job& job) {
+  if (!job.MayOwe()) return;
   ChargeProbes(now, job);
   std::optional<wire::Overage> more = job.TakeOverage();
   if (!more) return;

@@ -4,6 +4,17 @@
 
 namespace tariff {
 
+void Steps::SetWorths(float value, std::span<const float> gains) {
+  size_t depth = 0;
+  for (; depth + simd::kWidth <= gains.size(); depth += simd::kWidth) {
+    simd::Floats four;
+    std::memcpy(&four, &gains[depth], sizeof four);
+    simd::Store(four * value, &worth_[depth]);
+  }
+  for (; depth < gains.size(); ++depth) worth_[depth] = {value * gains[depth]};
+  worth_[kBaseline] = {};
+}
+
 void Steps::Build(const Progress::DepthCosts& remaining, Compute baseline, DepthSet allowed, int best,
                   Limits limits) {
   using namespace simd;

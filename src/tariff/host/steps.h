@@ -24,6 +24,8 @@ class Steps {
   std::span<const Worth> worths() const { return std::span(worth_).first(count_); }
   Worth worth(int depth) const { return worth_[depth]; }
   void set_worth(int depth, Worth worth) { worth_[depth] = worth; }
+  // Of all but the baseline, which is worth nothing.
+  void SetWorths(float value, std::span<const float> gains);
   void AddDepth(Worth worth) { worth_[count_++] = worth; }
 
   // After any change of costs, progress or the allowed depths.

@@ -4,7 +4,6 @@
 #include "fennel/value_model.h"
 #include "lab/layout.h"
 #include "lab/traffic.h"
-#include "tariff/economy/message_estimate.h"
 #include "tariff/frame/public_api.h"
 #include "tariff/gateway/estimator.h"
 #include "tariff/matcher/market.h"

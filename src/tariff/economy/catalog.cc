@@ -202,24 +202,32 @@ DepthSet Catalog::DepthsWith(ScorerSet held) const {
 }
 
 void Catalog::Costs(std::span<const Compute> item_costs, std::span<Compute> costs) const {
-  const size_t count = depths_.size();
-  for (size_t depth = 0; depth < count; ++depth) costs[depth] = item_costs[0] * items_[depth];
-  for (size_t scorer = 1; scorer < scorers_.size(); ++scorer) {
-    const Compute item_cost = item_costs[scorer];
-    const float* items = &items_[scorer * count];
-    for (size_t depth = 0; depth < count; ++depth) costs[depth] += item_cost * items[depth];
-  }
+  Costs(item_costs, {}, costs);
 }
 
 void Catalog::Costs(std::span<const Compute> item_costs, std::span<const Compute> call_costs,
                     std::span<Compute> costs) const {
-  Costs(item_costs, costs);
   const size_t count = depths_.size();
-  for (size_t scorer = 0; scorer < scorers_.size(); ++scorer) {
-    const Compute call_cost = call_costs[scorer];
-    if (call_cost == Compute{}) continue;
-    for (size_t depth = 0; depth < count; ++depth) costs[depth] += call_cost * calls_[scorer * count + depth];
-  }
+  const size_t scorers = scorers_.size();
+  const bool calls = !call_costs.empty() &&
+                     std::ranges::any_of(call_costs.first(scorers), [](Compute call) { return call != Compute{}; });
+  // A block's sums stay in vector registers.
+  const auto sum_block = [&]<size_t kWidth>(size_t first, std::array<float, kWidth> sums) {
+    const auto add = [&](Compute each, const float* counts) {
+#pragma omp simd
+      for (size_t depth = 0; depth < kWidth; ++depth) sums[depth] += each.amount * counts[depth];
+    };
+    for (size_t scorer = 0; scorer < scorers; ++scorer) add(item_costs[scorer], &items_[scorer * count + first]);
+    for (size_t scorer = 0; calls && scorer < scorers; ++scorer)
+      add(call_costs[scorer], &calls_[scorer * count + first]);
+    for (size_t depth = 0; depth < kWidth; ++depth) costs[first + depth] = {sums[depth]};
+  };
+  const auto sum_by = [&]<size_t kWidth>(std::array<float, kWidth> zeros) {
+    // The last block overlaps the one before.
+    for (size_t first = 0; first < count; first += kWidth) sum_block(std::min(first, count - kWidth), zeros);
+  };
+  if (count >= 16) return sum_by(std::array<float, 16>{});
+  count >= 4 ? sum_by(std::array<float, 4>{}) : sum_by(std::array<float, 1>{});
 }
 
 }  // namespace tariff

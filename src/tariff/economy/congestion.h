@@ -29,10 +29,14 @@ constexpr float OwedWeight(Duration deadline) { return std::min(1.F, Millis(dead
 
 // What a backlog multiplies the price by. Matchers and hosts use the same curve. It is gentle near the
 // target, so that like work gets like depth, and steep where lanes would idle or deadlines would bind.
-constexpr float Congestion(float backlog) {
-  const float excess = backlog - kBacklogTarget;
-  const float curve = excess < 0 ? kIdleCurve : kCongestionCurve;
-  return std::max(0.05F, 1 + excess * (kCongestionSlope + curve * excess * excess));
+// `Floats` is a float, or a vector of them.
+template <class Floats>
+constexpr Floats Congestion(Floats backlog) {
+  const auto all = [](float number) { return number - Floats{}; };
+  const Floats excess = backlog - kBacklogTarget;
+  const Floats curve = excess < 0 ? all(kIdleCurve) : all(kCongestionCurve);
+  const Floats factor = 1 + excess * (kCongestionSlope + curve * excess * excess);
+  return factor > 0.05F ? factor : all(0.05F);
 }
 
 }  // namespace tariff

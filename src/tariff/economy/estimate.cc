@@ -45,7 +45,13 @@ void Conform(const Catalog& catalog, frame::Bid& bid, std::optional<uint32_t>& f
   if (!(bid.value >= 0 && bid.value <= 2 * kMaxValue)) bid.value = 0;
   bool sound = bid.layout == catalog.layout() && std::ssize(bid.gain) == catalog.depth_count() &&
                std::ssize(bid.item_cost_us) == catalog.scorer_count();
-  for (const float gain : bid.gain) sound &= std::abs(gain) <= 1000 * kMaxQuality;
+  // Counts, so that the compiler checks several at once. Neither test passes a NaN.
+  int wild_gains = 0;
+  int wild_costs = 0;
+  for (const float gain : bid.gain) wild_gains += std::abs(gain) <= 1000 * kMaxQuality ? 0 : 1;
+  for (const float cost : bid.item_cost_us) wild_costs += cost >= kMinItemCostUs && cost <= kMaxItemCostUs ? 0 : 1;
+  sound &= wild_gains == 0;
+  if (sound && wild_costs == 0) return;
   for (const float cost : bid.item_cost_us) sound &= cost > 0 && std::isfinite(cost);
   if (bid.layout != catalog.layout() && fixed_depth != kBaseline) fixed_depth.reset();
   if (!sound) MakeBlind(catalog, bid);

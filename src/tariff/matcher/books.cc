@@ -52,12 +52,11 @@ bool Books::Hopeless(Time now, const Catalog& catalog, const Order& order, std::
                      std::span<const Stock> stocks) const {
   const frame::Work& work = order.work;
   if (stocks.empty()) return false;
-  std::array<Compute, kMaxDepths> costs{};
   return std::ranges::none_of(stocks, [&](const Stock& stock) {
-    stock.Costs(catalog, work, costs);
+    const Compute cost = stock.BaselineCost(catalog, work);
     return std::ranges::any_of(pools[stock.pool].hosts, [&](const HostView& host) {
       const HostView idle{.lanes = host.lanes, .speed = host.speed, .usable = true};
-      return idle.FitsBaseline(now, costs[kBaseline], order.due - now);
+      return idle.FitsBaseline(now, cost, order.due - now);
     });
   });
 }

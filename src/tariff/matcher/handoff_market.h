@@ -31,11 +31,11 @@ struct Rates {
         backlog(backlog_ms / horizon_ms),
         to_midpoint(0.5F / (host.rate * host.speed * horizon_ms)) {}
 
-  // Costs stay those of a host of speed 1: a slow host does less for the same price. Bare numbers and no
-  // branches, so that the compiler does several depths at once.
-  float Charge(float cost) const {
-    const float asked = price.amount * Congestion(backlog + cost * to_midpoint);
-    return (floor.amount < asked ? asked : floor.amount) * cost;
+  // Costs stay those of a host of speed 1: a slow host does less for the same price. `Floats` is a float, or a vector of them.
+  template <class Floats>
+  Floats Charge(Floats cost) const {
+    const Floats asked = price.amount * Congestion(backlog + cost * to_midpoint);
+    return (floor.amount < asked ? asked : floor.amount - Floats{}) * cost;
   }
 
   float horizon_ms;

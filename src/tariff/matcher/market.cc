@@ -29,6 +29,16 @@ void Stock::Costs(const Catalog& catalog, const frame::Work& work, std::span<Com
   catalog.Costs(ItemCosts(catalog, work), call, costs);
 }
 
+Compute Stock::BaselineCost(const Catalog& catalog, const frame::Work& work) const {
+  if (const std::vector<Stage>& stages = catalog.depths()[kBaseline].stages; stages.size() == 1) {
+    const auto [scorer, items] = stages.front();
+    return Compute{work.bid.item_cost_us[scorer] * 1e-3F * pace[scorer]} * static_cast<float>(items) + call[scorer];
+  }
+  std::array<Compute, kMaxDepths> costs{};
+  Costs(catalog, work, costs);
+  return costs[kBaseline];
+}
+
 Compute HostView::MostCost(Duration time_left, float backlog_ms) const {
   const float usable_ms = kUsableTime * Millis(time_left);
   // A host without a backlog has allowance in hand.

@@ -107,6 +107,8 @@ struct Stock {
   std::array<Compute, kMaxScorers> ItemCosts(const Catalog& catalog, const frame::Work& work) const;
   // Each depth's cost on a host of speed 1.
   void Costs(const Catalog& catalog, const frame::Work& work, std::span<Compute> costs) const;
+  // The first of those.
+  Compute BaselineCost(const Catalog& catalog, const frame::Work& work) const;
 };
 
 // Where one product's requests can go.

@@ -3,6 +3,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "tariff/economy/congestion.h"
+#include "tariff/matcher/best_depth.h"
 #include "tariff/matcher/handoff_market.h"
 #include "tariff/matcher/market.h"
 #include "tariff/matcher/prices.h"
@@ -92,21 +93,18 @@ class PricedMarket final : public Market {
   const Catalog* catalog_ = nullptr;
   bool hands_off_ = false;
   bool keyed_ = false;
-  int depth_count_ = 0;
-  std::array<Worth, kMaxDepths> worth_{};
+  DepthFigures depths_;
   // If it is keyed: that, without the later worth on the host in hand.
   std::array<Worth, kMaxDepths> own_worth_{};
-  std::array<Compute, kMaxDepths> costs_{};
-  std::array<float, kMaxDepths> surplus_{};
 };
 
 // Without a plan, the first request with any worth sets the scale.
 void PricedMarket::Seed(std::span<const PoolView> pools, const ProductView& product,
                         const frame::Work& work) {
-  product.stocks.front().Costs(product.catalog(), work, costs_);
+  product.stocks.front().Costs(product.catalog(), work, depths_.cost);
   Price hint;
   for (int depth = 1; depth < std::ssize(work.bid.gain); ++depth)
-    hint = std::max(hint, worth_[depth] / costs_[depth]);
+    hint = std::max(hint, depths_.worth[depth] / depths_.cost[depth]);
   loop_->Seed(pools, hint);
 }
 
@@ -121,7 +119,7 @@ PricedMarket::Hosts PricedMarket::Candidates(Time now, const PoolView& pool, con
     const HostView& host = *next;
     const auto index = static_cast<int>(next - pool.hosts.begin());
     const Time at = FreeAt(now, pool, host);
-    if (at >= free_at[1] || !host.FitsBaseline(now, costs_[kBaseline], time_left)) continue;
+    if (at >= free_at[1] || !host.FitsBaseline(now, depths_.cost[kBaseline], time_left)) continue;
     if (at < free_at[0]) std::tie(found[0], free_at[0]) = std::pair(index, at);
     if (stock.DepthsOn(index) == stock.depths && host.speed >= kHealthySpeed) {
       std::tie(found[1], free_at[1]) = std::pair(index, at);
@@ -142,7 +140,7 @@ void PricedMarket::AddOtherModels(Time now, const PoolView& pool, const Stock& s
   };
   for (int index = 0; index < std::ssize(pool.hosts); ++index) {
     const HostView& host = pool.hosts[index];
-    if (!host.FitsBaseline(now, costs_[kBaseline], time_left)) continue;
+    if (!host.FitsBaseline(now, depths_.cost[kBaseline], time_left)) continue;
     auto* const like = std::ranges::find(hosts, kind(index), kind);
     if (like == hosts.end()) {
       hosts.push_back(index);
@@ -156,33 +154,21 @@ void PricedMarket::Ask(Time now, const PoolView& pool, const Stock& stock, int o
                        Compute saving, Bargain& best) {
   if (keyed_) TakeWarm(stock, offset);
   const HostView& host = pool.hosts[offset];
-  const Compute most = std::max(host.MostCost(time_left, host.BacklogMs(now)), costs_[kBaseline]);
+  const Compute baseline = depths_.cost[kBaseline];
+  const Compute most = std::max(host.MostCost(time_left, host.BacklogMs(now)), baseline);
   const Rates rates(*loop_, pool, stock.pool, host, Millis(std::max(FreeAt(now, pool, host), now) - now));
-
-  const int count = depth_count_;
-  for (int depth = 0; depth < count; ++depth) {
-    const float cost = costs_[depth].amount;
-    const float surplus = worth_[depth].amount - rates.Charge(cost);
-    surplus_[depth] = cost <= most.amount ? surplus : kNoSurplus;
-  }
-  DepthSet lacking = ~stock.DepthsOn(offset) << (kMaxDepths - count) >> (kMaxDepths - count);
-  for (; lacking != 0; lacking &= lacking - 1) surplus_[std::countr_zero(lacking)] = kNoSurplus;
-  float highest = kNoSurplus;
-#pragma omp simd reduction(max : highest)
-  for (int depth = 0; depth < count; ++depth) highest = surplus_[depth] > highest ? surplus_[depth] : highest;
-
-  if (const float counted = highest + (rates.price * saving).amount; counted > best.surplus) {
-    const auto chosen = static_cast<int>(std::ranges::find(surplus_, highest) - surplus_.begin());
+  const BestDepth own = BestDepthOf(depths_, rates, stock.DepthsOn(offset), most);
+  if (const float counted = own.surplus + (rates.price * saving).amount; counted > best.surplus) {
     best = {{.pool = stock.pool,
              .host = offset,
-             .depth = chosen,
-             .cost = costs_[chosen] / host.speed,
-             .baseline_cost = costs_[kBaseline] / host.speed,
+             .depth = own.depth,
+             .cost = depths_.cost[own.depth] / host.speed,
+             .baseline_cost = baseline / host.speed,
              .price = rates.price * host.speed,
              .horizon = rates.horizon_ms / Millis(deadline_)},
             counted};
   }
-  if (hands_off_ && saving == Compute{}) handoffs_.Ask(now, stock, offset, rates, costs_[kBaseline], best);
+  if (hands_off_ && saving == Compute{}) handoffs_.Ask(now, stock, offset, rates, baseline, best);
 }
 
 void PricedMarket::JoinShortestQueue(Time now, std::span<const PoolView> pools, const ProductView& product,
@@ -195,7 +181,7 @@ void PricedMarket::JoinShortestQueue(Time now, std::span<const PoolView> pools, 
       MatchSoonest(now, pools, product, work, time_left, 0, &HostView::PacedWaitMs);
   if (!soonest) return;
   const Stock& stock = *product.On(soonest->pool);
-  stock.Costs(product.catalog(), work, costs_);
+  stock.Costs(product.catalog(), work, depths_.cost);
   Bargain offer;
   Ask(now, pools[stock.pool], stock, soonest->host, time_left, {}, offer);
   if (offer.surplus != kNoSurplus) best = offer;
@@ -203,7 +189,7 @@ void PricedMarket::JoinShortestQueue(Time now, std::span<const PoolView> pools, 
 
 Worth PricedMarket::MostWorth(DepthSet depths) const {
   Worth most;
-  for (; depths != 0; depths &= depths - 1) most = std::max(most, worth_[std::countr_zero(depths)]);
+  for (; depths != 0; depths &= depths - 1) most = std::max(most, depths_.worth[std::countr_zero(depths)]);
   return most;
 }
 
@@ -218,32 +204,32 @@ uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const P
     const Compute most = pool.hosts[host].MostCost(time_left, kBacklogTarget * Millis(pool.deadline));
     DepthSet depths = 0;
     for (int depth = 0; depth < catalog.depth_count(); ++depth) {
-      if (costs_[depth] <= most) depths |= DepthSet{1} << depth;
+      if (depths_.cost[depth] <= most) depths |= DepthSet{1} << depth;
     }
     return depths & stock.DepthsOn(host);
   };
   const Stock& winner = *product.On(match.pool);
-  keyed_ ? TakeWarm(winner, match.host) : winner.Costs(catalog, work, costs_);
+  keyed_ ? TakeWarm(winner, match.host) : winner.Costs(catalog, work, depths_.cost);
   // In lane time of the winner's class. Other classes' counts by its price.
-  std::array<Compute, kMaxDepths> costs = costs_;
+  std::array<Compute, kMaxDepths> costs = depths_.cost;
   const DepthSet own = fitting(winner, match.host) | DepthSet{1} << kBaseline;
   DepthSet elsewhere = 0;
   for (const Stock& stock : product.stocks) {
     const int pool = stock.pool;
     if (pool == match.pool && stock.DepthsOn(match.host) == stock.depths) continue;
-    stock.Costs(catalog, work, costs_);
+    stock.Costs(catalog, work, depths_.cost);
     DepthSet depths = 0;
     for (const int host : Candidates(now, pools[pool], stock, time_left)) depths |= fitting(stock, host);
     for (; depths != 0; depths &= depths - 1) {
       const int depth = std::countr_zero(depths);
-      const Compute cost = costs_[depth] * (loop_->price(pool) / loop_->price(match.pool));
+      const Compute cost = depths_.cost[depth] * (loop_->price(pool) / loop_->price(match.pool));
       const float margin = Has(elsewhere, depth) ? 1 : kFarCheaper;
       if (Has(own | elsewhere, depth) && cost * margin >= costs[depth]) continue;
       costs[depth] = cost;
       elsewhere |= DepthSet{1} << depth;
     }
   }
-  if (hands_off_) elsewhere |= handoffs_.Lower(winner, match.host, own | elsewhere, costs, worth_);
+  if (hands_off_) elsewhere |= handoffs_.Lower(winner, match.host, own | elsewhere, costs, depths_.worth);
   // One class may offer more than the baseline for less than another asks for that alone.
   int cheapest = kBaseline;
   for (int depth = 0; depth < catalog.depth_count(); ++depth) {
@@ -251,16 +237,14 @@ uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const P
   }
   const Compute least = costs[cheapest];
   for (Compute& cost : costs) cost -= least;
-  return loop_->OnSample(match.pool, least, ConcaveHull(worth_, costs, own | elsewhere, worth_[cheapest]));
+  return loop_->OnSample(match.pool, least, ConcaveHull(depths_.worth, costs, own | elsewhere, depths_.worth[cheapest]));
 }
 
 Prices::Set& PricedMarket::Begin(const ProductView& product, const frame::Work& work) {
   Prices::Set& set = prices_.SetOf(product.stocks.front().pool);
   loop_ = &set.loop;
   catalog_ = &product.catalog();
-  depth_count_ = catalog_->depth_count();
-  worth_[kBaseline] = {};
-  for (int depth = 1; depth < depth_count_; ++depth) worth_[depth] = {work.bid.value * work.bid.gain[depth]};
+  depths_.SetWorths(work.bid);
   return set;
 }
 
@@ -268,17 +252,17 @@ HandoffMarket::Request PricedMarket::Quote(Time now, std::span<const PoolView> p
                                            const ProductView& product, const frame::Work& work,
                                            Duration time_left, const Affinity* affinity) {
   keyed_ = affinity != nullptr;
-  if (!keyed_) return {pools, &product, &work, loop_, worth_, time_left, deadline_};
-  own_worth_ = worth_;
+  if (!keyed_) return {pools, &product, &work, loop_, depths_.worth, time_left, deadline_};
+  own_worth_ = depths_.worth;
   warm_.Begin(now, {pools, product, work, *loop_, *affinity, time_left});
   return {pools, &product, &work, loop_, own_worth_, time_left, deadline_, &warm_};
 }
 
 void PricedMarket::TakeWarm(const Stock& stock, int host) {
   const WarmQuote& quote = warm_.On(stock.pool, host);
-  catalog_->Costs(quote.items(), stock.call, costs_);
-  for (int depth = 0; depth < depth_count_; ++depth)
-    worth_[depth] = own_worth_[depth] + quote.LaterWorth(ScorersOf(catalog_->depths()[depth].stages));
+  catalog_->Costs(quote.items(), stock.call, depths_.cost);
+  for (int depth = 0; depth < depths_.count; ++depth)
+    depths_.worth[depth] = own_worth_[depth] + quote.LaterWorth(ScorersOf(catalog_->depths()[depth].stages));
 }
 
 void PricedMarket::TellLaterWorth(const Match& match, ScorerSet done, Affinity& affinity) const {
@@ -324,9 +308,9 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   Bargain best;
   for (const Stock& stock : product.stocks) {
     const PoolView& pool = pools[stock.pool];
-    stock.Costs(catalog, work, costs_);
+    stock.Costs(catalog, work, depths_.cost);
     // A baseline must be on time even if it turns out cold.
-    const auto fits = [&, cold = costs_[kBaseline]](int host) {
+    const auto fits = [&, cold = depths_.cost[kBaseline]](int host) {
       return pool.hosts[host].FitsBaseline(now, cold, time_left);
     };
     Hosts hosts = Candidates(now, pool, stock, time_left);
@@ -337,8 +321,13 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
       }
     }
     for (const int host : hosts) Ask(now, pool, stock, host, time_left, {}, best);
-    if (const std::optional<int> host = writes_.LeastBusy(now, stock.pool, pool); host && fits(*host))
-      Ask(now, pool, stock, *host, time_left, writes_.saving(), best);
+    const std::optional<int> written = writes_.LeastBusy(now, stock.pool, pool);
+    // The host that leads would only repeat its offer.
+    if (written == best.match.host && best.match.pool == stock.pool && best.surplus != kNoSurplus && !hands_off_ && !keyed_) {
+      best.surplus += (loop_->price(stock.pool) * writes_.saving()).amount;
+    } else if (written && fits(*written)) {
+      Ask(now, pool, stock, *written, time_left, writes_.saving(), best);
+    }
   }
   if (best.surplus == kNoSurplus) return std::nullopt;
   if (best.match.depth == kBaseline) JoinShortestQueue(now, pools, product, work, time_left, best);

@@ -1,6 +1,5 @@
 #include "tariff/matcher/probe_match.h"
 
-#include <array>
 #include <utility>
 
 namespace tariff {
@@ -21,13 +20,12 @@ std::optional<Match> MatchProbe(Time now, std::span<const PoolView> pools, const
                                 const frame::Work& work, Duration time_left) {
   std::optional<Match> best;
   std::pair<float, Compute> best_by;
-  std::array<Compute, kMaxDepths> costs{};
   for (const Stock& stock : product.stocks) {
     const int pool = stock.pool;
-    stock.Costs(product.catalog(), work, costs);
+    const Compute baseline = stock.BaselineCost(product.catalog(), work);
     for (int index = 0; index < std::ssize(pools[pool].hosts); ++index) {
       const HostView& host = pools[pool].hosts[index];
-      const Compute cost = costs[kBaseline] / host.speed;
+      const Compute cost = baseline / host.speed;
       const Match match{pool, index, kBaseline, cost, cost, Price{}, true};
       const std::pair by(host.BaselineWaitMs(now), cost / host.lanes);
       if (!host.usable || by.first > kLongestWait * Millis(time_left) || !IsTight(pools, match, time_left) ||

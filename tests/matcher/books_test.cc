@@ -17,6 +17,7 @@ class MatchersBooks : public testing::Test {
 
   Order& Take(Duration at, float gain, bool blind, uint64_t model = 0) {
     Order& order = orders_.emplace_back();
+    order.product = snapshot_->pipelines().first().product();
     frame::Work& work = order.work;
     MakeBlind(snapshot_->pipelines().first().catalog(), work.bid);
     work.bid.gain[1] = gain;

@@ -130,7 +130,9 @@ void DemandCurves::Add(DemandKey key, const Catalog& catalog, const frame::Bid& 
     sums[2 + scorer] +=
         weight * (callers ? std::min(cost, kDearest * catalog.scorers()[scorer].item_cost_us) : cost);
   }
-  for (size_t depth = 0; depth < depths_; ++depth) sums[2 + scorers_ + depth] += value * gain[depth];
+  float* const worth = &sums[2 + scorers_];
+#pragma omp simd simdlen(4)
+  for (size_t depth = 0; depth < depths_; ++depth) worth[depth] += value * gain[depth];
 }
 
 void DemandCurves::AddRow(uint32_t key, std::span<const float> row, float weight) {

@@ -40,6 +40,7 @@ void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> region) {
     return Account{.pipeline = pipeline,
                    .answers_by_depth = std::vector<uint32_t>(pipeline->catalog().depth_count())};
   };
+  last_account_.Forget();
   accounts_.Adopt(snapshot->pipelines(), open, [&](Account& account, const PipelinePtr& pipeline) {
     if (std::exchange(account.pipeline, pipeline)->id() == pipeline->id()) return;
     account.latencies = std::exchange(account, open(pipeline)).latencies;
@@ -63,8 +64,7 @@ bool Books::Hopeless(Time now, const Catalog& catalog, const Order& order, std::
 
 void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools, std::span<const Stock> stocks) {
   frame::Work& work = order.work;
-  order.product = IdOfProduct(work.request.product);
-  Account* account = accounts_.Find(order.product);
+  Account* account = AccountOf(order);
   if (account == nullptr) return;
   const Catalog& catalog = account->pipeline->catalog();
   Conform(catalog, work.bid, work.terms.fixed_depth);
@@ -131,7 +131,7 @@ void Books::Explain(Time now, const Order& order, frame::Answer& answer) const {
 void Books::OnAnswer(Time now, Order& order, frame::Reply& reply) {
   frame::Answer& answer = *reply.outcome.answer;
   const frame::Work& work = order.work;
-  Account* account = accounts_.Find(order.product);
+  Account* account = AccountOf(order);
   const Catalog* catalog = account != nullptr && account->pipeline->id() == order.layout
                                ? &account->pipeline->SeenBy(work.bid.study->candidate())
                                : nullptr;

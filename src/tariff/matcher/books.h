@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "tariff/economy/last_found.h"
 #include "tariff/economy/random.h"
 #include "tariff/learn/mean_gains.h"
 #include "tariff/matcher/matcher.h"
@@ -24,8 +25,8 @@ class Books {
 
   void Adopt(const SnapshotPtr& snapshot, std::optional<int> region);
 
-  // Counts the work as demand, unless it was given too little time for any host of `pools`. May sample it for
-  // the decision log.
+  // Counts the work of an order that has its `product` as demand, unless it was given too little time for any
+  // host of `pools`. May sample it for the decision log.
   void OnOrder(Time now, Order& order, std::span<const PoolView> pools = {},
                std::span<const Stock> stocks = {});
   // Also adds what the matcher knows to the answer.
@@ -60,6 +61,9 @@ class Books {
     Latencies latencies{};
   };
 
+  Account* AccountOf(const Order& order) {
+    return last_account_.Get(order.product, [this](ProductId key) { return accounts_.Find(key); });
+  }
   v1::Explanation::Stop WhyOnlyTheBaseline(const Order& order) const;
   void Explain(Time now, const Order& order, frame::Answer& answer) const;
   // Given too little time for a trial, or for a trip to another region.
@@ -82,6 +86,7 @@ class Books {
   SnapshotPtr snapshot_;
   std::optional<int> region_;
   ByProduct<Account> accounts_;
+  LastFound<ProductId, Account> last_account_;
   DemandRecorder demand_;
   PoolNeeds needs_;
   // It turns with each report and version, after which an order stays in the curves.

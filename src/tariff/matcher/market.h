@@ -97,8 +97,11 @@ struct Stock {
   std::vector<Failing> failing{};
   // Its scorers, if it can take part in a handoff; otherwise none.
   ScorerSet resumable = 0;
+  // Whether any of `call` is above 0.
+  bool pays_for_calls = false;
 
   DepthSet FailingOn(int host) const {
+    if (failing.empty()) return 0;
     const auto found = std::ranges::lower_bound(failing, host, {}, &Failing::host);
     return found != failing.end() && found->host == host ? found->depths : 0;
   }
@@ -138,8 +141,10 @@ struct ProductView {
   const Catalog& catalog() const { return pipeline->catalog(); }
   // Null if that pool cannot serve it.
   const Stock* On(int pool) const {
-    const auto found = std::ranges::find(stocks, pool, &Stock::pool);
-    return found != stocks.end() ? &*found : nullptr;
+    for (const Stock& stock : stocks) {
+      if (stock.pool == pool) return &stock;
+    }
+    return nullptr;
   }
 };
 

@@ -4,14 +4,23 @@
 #include "tariff/matcher/cache_odds.h"
 #include "tariff/matcher/queue_deadline.h"
 #include "tariff/matcher/trader.h"
+#include "tariff/mesh/mesh_role.h"
 #include "tariff/mesh/requests.h"
+#include "tariff/mesh/tagged_calls.h"
 #include "tariff/wire/report.pb.h"
 
 namespace tariff {
 
+// A gateway that has sent work. Its orders are withdrawn before it goes.
+struct Sender {
+  Peer& gateway;
+  // Its open orders, by its ids for them.
+  TaggedCalls ids;
+};
+
 // A request in flight at a matcher.
 struct Order : OpenRequest {
-  LinkId gateway{};
+  Sender* sender = nullptr;
   uint64_t gateway_id = 0;
   // How long it lay unread, and the part of that which was for lack of processor time.
   Duration waited{};

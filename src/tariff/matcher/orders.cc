@@ -89,6 +89,14 @@ void Orders::StateTenants(const Peer& host, wire::Beat& beat) const {
     AddTenantLoad(shares_.load(), 1 / static_cast<float>(roster_.size()), *beat.mutable_tenants());
 }
 
+Sender& Orders::SenderOf(Peer& gateway) {
+  return *last_sender_.Get(gateway.link, [&](LinkId link) {
+    std::unique_ptr<Sender>& sender = senders_[link];
+    if (!sender) sender = std::make_unique<Sender>(Sender{gateway, TaggedCalls(dispatcher_.requests())});
+    return sender.get();
+  });
+}
+
 Order* Orders::Open(Time now, Peer& gateway, frame::Work&& work, bool trusted) {
   const frame::Attempt& attempt = work.attempt;
   const auto within_deadline = [&](Duration stated) { return std::clamp(stated, {}, longest_deadline_); };
@@ -98,7 +106,7 @@ Order* Orders::Open(Time now, Peer& gateway, frame::Work&& work, bool trusted) {
   gateway.pulser.Owe(now - waited);
   pulse_at_ = std::min(pulse_at_, gateway.pulser.PulseAt(rhythm()));
   auto& order = dispatcher_.Open<Order>(now + time_left);
-  order.gateway = gateway.link;
+  order.sender = &SenderOf(gateway);
   order.gateway_id = attempt.id;
   order.waited = waited;
   order.core_wait = mesh_.network().CoreWait(now, waited);
@@ -117,19 +125,21 @@ Order* Orders::Open(Time now, Peer& gateway, frame::Work&& work, bool trusted) {
     dispatcher_.Finish(now, order);
     return nullptr;
   }
-  if (ProductOf(order) == nullptr) {
+  const ProductView* product = ProductOf(order);
+  if (product == nullptr) {
     const std::string error = UnknownProduct(work.request.product);
     frame::Reply reply{.outcome = {.error = error}};
     const std::unique_ptr<OpenRequest> closed = dispatcher_.Close(order);
     Forward(now, order, reply);
     return nullptr;
   }
-  ids_.try_emplace(order.gateway, dispatcher_.requests()).first->second.Add(order.gateway_id, order.id);
+  order.product = product->pipeline->product();
+  order.sender->ids.Add(order.gateway_id, order.id);
   order.listed = true;
   order.work.Keep(std::move(work));
   order.work.attempt.id = order.id;
   if (order.work.tail) order.work.tail.Edit().clear_resume();
-  books_.OnOrder(now, order, roster_.views(), ProductOf(order)->stocks);
+  books_.OnOrder(now, order, roster_.views(), product->stocks);
   return &order;
 }
 
@@ -264,7 +274,7 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
       queues_.Join(match, order.work.bid.value, TimeoutOf(order), dispatcher_.IsShort(order)));
   const PoolView& pool = roster_.views()[match.pool];
   // Where calls cost time, a baseline also waits for one to end or fill.
-  const bool calls = std::ranges::max(product.On(match.pool)->call) > Compute{};
+  const bool calls = product.On(match.pool)->pays_for_calls;
   order.queued_until = now + FromMillis(kQueueOverrun * pool.hosts[match.host].BaselineWaitMs(now)) +
                        (calls ? dispatcher_.DeadlineOf(order) / 3 : Duration::zero());
   frame::Work& work = order.work;
@@ -305,14 +315,14 @@ void Orders::Deliver(Time now, Order& order, Peer& host) {
 }
 
 void Orders::OnCancel(Time now, Peer& gateway, uint64_t id) {
-  const auto ids = ids_.find(gateway.link);
-  if (ids == ids_.end()) return;
-  for (const uint64_t order : ids->second.With(id)) Withdraw(now, gateway, order);
+  const auto sender = senders_.find(gateway.link);
+  if (sender == senders_.end()) return;
+  for (const uint64_t order : sender->second->ids.With(id)) Withdraw(now, order);
 }
 
-void Orders::Withdraw(Time now, Peer& gateway, uint64_t id) {
+void Orders::Withdraw(Time now, uint64_t id) {
   auto& order = static_cast<Order&>(*dispatcher_.requests().Find(id));
-  if (!order.replied) gateway.pulser.Paid();
+  if (!order.replied) order.sender->gateway.pulser.Paid();
   // A warning counts as a refusal only now that no answer can follow it.
   if (order.replied && !order.answered()) books_.OnRefusal(order, order.reason);
   if (books_.OnCancel(now, order) && !order.attempts.empty()) {
@@ -322,14 +332,15 @@ void Orders::Withdraw(Time now, Peer& gateway, uint64_t id) {
   }
   ReturnDeposit(order);
   const std::unique_ptr<OpenRequest> closed = dispatcher_.Close(order);
-  ids_.at(gateway.link).Remove(order.gateway_id, id);
+  order.sender->ids.Remove(order.gateway_id, id);
 }
 
 void Orders::OnGatewayGone(Time now, Peer& gateway) {
-  const auto ids = ids_.find(gateway.link);
-  if (ids == ids_.end()) return;
-  for (const uint64_t id : ids->second.All()) Withdraw(now, gateway, id);
-  ids_.erase(ids);
+  const auto sender = senders_.find(gateway.link);
+  if (sender == senders_.end()) return;
+  for (const uint64_t id : sender->second->ids.All()) Withdraw(now, id);
+  senders_.erase(sender);
+  last_sender_.Forget();
 }
 
 void Orders::OnBeat(Time now, Peer& peer) {
@@ -472,14 +483,13 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
 void Orders::Forward(Time now, Order& order, frame::Reply& reply) {
   if (!reply.provisional) ReturnDeposit(order);
   if (!reply.provisional && std::exchange(order.listed, false))
-    ids_.at(order.gateway).Remove(order.gateway_id, order.id);
-  Peer* gateway = mesh_.FindPeer(order.gateway);
-  if (gateway == nullptr) return;
-  if (!std::exchange(order.replied, true)) gateway->pulser.Paid();
+    order.sender->ids.Remove(order.gateway_id, order.id);
+  Peer& gateway = order.sender->gateway;
+  if (!std::exchange(order.replied, true)) gateway.pulser.Paid();
   reply.id = order.gateway_id;
   reply.queueing_delay += order.waited;
   reply.core_wait += order.core_wait;
-  mesh_.SendReply(now, *gateway, reply);
+  mesh_.SendReply(now, gateway, reply);
 }
 
 void Orders::OnWake(Time now, Duration late_by) {

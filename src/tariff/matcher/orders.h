@@ -87,6 +87,7 @@ class Orders final : private Dispatcher::Hop {
   void Finish(Time now, OpenRequest& request) override;
 
   void OnPoolsChanged(Time now);
+  Sender& SenderOf(Peer& gateway);
   std::optional<Trader::Trade> Trade(Time now, const Order& order, std::span<const PoolView> pools,
                                      const ProductView& product, Affinity* affinity);
   // For a first attempt, whose `trade` may be none.
@@ -103,7 +104,7 @@ class Orders final : private Dispatcher::Hop {
   void Follow(Time now, Peer& host, frame::Reply& reply);
   // Charges the order's tenant for its trade, and sends the work.
   void Deliver(Time now, Order& order, Peer& host);
-  void Withdraw(Time now, Peer& gateway, uint64_t id);
+  void Withdraw(Time now, uint64_t id);
   // A caller's copy through another gateway does not know of them.
   uint32_t CasualtiesOfTwin(uint64_t key) const;
   void ReturnDeposit(Order& order);
@@ -134,8 +135,8 @@ class Orders final : private Dispatcher::Hop {
   // It outlives the orders.
   Queues queues_;
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kHosts};
-  // By the gateway's link and its id for the work.
-  LinkMap<TaggedCalls> ids_;
+  LinkMap<std::unique_ptr<Sender>> senders_;
+  LastFound<LinkId, Sender> last_sender_;
   // By key, the orders that two hosts have left unanswered.
   absl::flat_hash_map<uint64_t, uint64_t> suspects_;
   Laggards laggards_;

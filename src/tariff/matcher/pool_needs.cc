@@ -30,10 +30,10 @@ Compute BaselineOn(const Catalog& catalog, const Stock& stock, const frame::Work
 }  // namespace
 
 void PoolNeeds::OnRequest(Time now, const Pipeline& product, const frame::Work& work) {
-  Demand& demand = demands_[product.product()];
+  Demand& demand = *last_demand_.Get(product.product(), [this](ProductId key) { return &demands_[key]; });
   demand.requests[BandOf(work)].Add(now, {1});
-  for (int scorer = 0; scorer < product.catalog().scorer_count(); ++scorer)
-    demand.item_costs[scorer].Add(now, {work.bid.item_cost_us[scorer]});
+  for (size_t scorer = 0; const float cost : work.bid.item_cost_us)
+    demand.item_costs[scorer++].Add(now, {cost});
 }
 
 void PoolNeeds::TakeBack(Time then, ProductId product, const frame::Work& work, float part) {
@@ -48,6 +48,7 @@ void PoolNeeds::TakeBack(Time then, ProductId product, const frame::Work& work, 
 
 void PoolNeeds::Survey(Time now, std::span<const ProductView> products) {
   const double kept = std::exp(-Seconds(now - std::exchange(surveyed_at_, now)) / Seconds(kNeedFalls));
+  last_demand_.Forget();
   std::map<ProductId, Demand> before = std::exchange(demands_, {});
   for (const ProductView& product : products) {
     auto known = before.extract(product.pipeline->product());

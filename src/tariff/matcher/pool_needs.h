@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "tariff/economy/last_found.h"
 #include "tariff/matcher/busy_lanes.h"
 #include "tariff/matcher/crews.h"
 #include "tariff/matcher/market.h"
@@ -15,6 +16,7 @@ namespace tariff {
 // whose need went by what it was sent would stay starved.
 class PoolNeeds {
  public:
+  // `work` follows the product's layout.
   void OnRequest(Time now, const Pipeline& product, const frame::Work& work);
   // No budget would have let this `part` of a request run, which came `then`.
   void TakeBack(Time then, ProductId product, const frame::Work& work, float part);
@@ -39,6 +41,7 @@ class PoolNeeds {
   static Demand Idle(const Catalog& catalog);
 
   std::map<ProductId, Demand> demands_;
+  LastFound<ProductId, Demand> last_demand_;
   Time surveyed_at_ = kLongAgo;
 };
 

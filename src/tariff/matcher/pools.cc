@@ -192,6 +192,7 @@ void Pools::Restock() {
   std::vector<ProductView> old_products = std::exchange(products_, {});
   std::vector<std::vector<Figures>> old_figures = std::exchange(figures_, {});
   const absl::flat_hash_map<uint64_t, int> old_layouts = std::exchange(by_layout_, {});
+  last_product_.Forget();
   std::vector<std::pair<Duration, Duration>> deadlines(pools_.size(), {snapshot_->deadline(), {}});
   for (Pool& pool : pools_) pool.serves = pool.hands_off = false;
   for (const PipelinePtr& pipeline : snapshot_->pipelines().all()) {
@@ -209,6 +210,7 @@ void Pools::Restock() {
         const size_t was = known->OffsetOf(pool);
         stock.pace = (*known)[was].pace;
         stock.call = (*known)[was].call;
+        stock.pays_for_calls = (*known)[was].pays_for_calls;
         stock.failing = (*known)[was].failing;
         figures.back().stated = std::move(old_figures[old->second][was].stated);
       }
@@ -232,28 +234,33 @@ void Pools::OnLoad(Time now, HostId id, const frame::HostLoad& load, uint64_t sp
   Host& host = At(id);
   pools_[host.pool].spend.Add(spent_us);
   host.cell_price = {Sane(load.matcher_price.amount, 1e25F)};
-  const auto index = by_layout_.find(load.layout);
-  if (index == by_layout_.end()) return;
-  ProductView& product = products_[index->second];
+  const ProductView* stated = WithLayout(load.layout);
+  if (stated == nullptr) return;
+  const auto index = stated - products_.data();
+  ProductView& product = products_[index];
   const size_t at = product.OffsetOf(host.pool);
   if (at == product.size()) return;
   Stock& stock = product[at];
-  SetFailing(now, stock, host.place, load.failing_depths & ~(DepthSet{1} << kBaseline));
-  Figures& figures = figures_[index->second][at];
-  const int scorers = figures.scorers;
-  if (std::ssize(load.pace) != scorers ||
-      !std::ranges::all_of(load.pace, [](float pace) { return pace > 1e-12F && pace < 1e12F; })) {
-    return;
+  const DepthSet failing = load.failing_depths & ~(DepthSet{1} << kBaseline);
+  if (failing != 0 || !stock.failing.empty()) SetFailing(now, stock, host.place, failing);
+  Figures& figures = figures_[index][at];
+  const size_t scorers = figures.scorers;
+  const std::span<const float> paces = load.pace;
+  const std::span<const float> calls_ms = load.call_ms;
+  if (paces.size() != scorers) return;
+  for (const float pace : paces) {
+    if (!(pace > 1e-12F && pace < 1e12F)) return;
   }
   const size_t width = figures.width();
   figures.surveyed = false;
-  figures.stated.resize(pools_[host.pool].hosts.size() * width);
-  for (int scorer = 0; scorer < scorers; ++scorer) {
-    figures.stated[host.place * width + scorer] = load.pace[scorer];
-    figures.stated[host.place * width + scorers + scorer] =
-        scorer < std::ssize(load.call_ms) ? Sane(load.call_ms[scorer], 1e4F) : 0;
+  if (figures.stated.size() < (host.place + 1) * width) figures.stated.resize((host.place + 1) * width);
+  float* const row = &figures.stated[host.place * width];
+  for (size_t scorer = 0; const float pace : paces) {
+    row[scorer] = pace;
+    row[scorers + scorer] = scorer < calls_ms.size() ? Sane(calls_ms[scorer], 1e4F) : 0;
+    ++scorer;
   }
-  figures.stated[host.place * width + width - 1] = Sane(load.baseline_call_ms, 1e4F);
+  row[width - 1] = Sane(load.baseline_call_ms, 1e4F);
   if (host.GoesBy(figures.product)) View(id).speed = figures.SpeedAt(host.place, stock);
 }
 
@@ -268,18 +275,19 @@ float Pools::Figures::SpeedAt(int place, const Stock& stock) const {
                                                             : by_items;
 }
 
-void Pools::Charge(Time now, const Match& match, const Pipeline& pipeline) {
+HostView& Pools::Charge(Time now, const Match& match, const Pipeline& pipeline) {
   Pool& pool = pools_[match.pool];
   PoolView& view = views_[match.pool];
   HostView& host = view.hosts[match.host];
   host.Charge(now, match.cost, match.baseline_cost);
   At(*pool.hosts[match.host]).last_product = pipeline.product();
-  if (pipeline.deadline() == view.deadline) return;
+  if (pipeline.deadline() == view.deadline) return host;
   // Work fades as the pool does a second's worth of other work.
   const double weight =
       match.cost.amount / (match.cost.amount + Millis(kWindow) * host.rate * static_cast<float>(pool.size));
   pool.deadline_ms += weight * (Millis(pipeline.deadline()) - pool.deadline_ms);
   view.deadline = FromMillis(pool.deadline_ms);
+  return host;
 }
 
 std::vector<PoolView> Pools::Only(const ProductView& product,
@@ -360,6 +368,7 @@ void Pools::Survey(const Pipeline& pipeline, Stock& stock, Figures& figures, std
         (scorer == base ? 1 : Median(witnesses, ratio, 1 / pipeline.Speed(hardware, scorer) / stated_base));
     stock.call[scorer] = {median(figures.scorers + scorer, 0)};
   }
+  stock.pays_for_calls = std::ranges::max(stock.call) > Compute{};
   figures.baseline_call_ms = median(2 * figures.scorers, 0);
   for (int place = 0; place < std::ssize(pool.hosts); ++place) {
     if (const std::optional<HostId> id = pool.hosts[place]; id && At(*id).GoesBy(figures.product))

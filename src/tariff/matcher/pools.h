@@ -8,6 +8,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
+#include "tariff/economy/last_found.h"
 #include "tariff/matcher/market.h"
 #include "tariff/matcher/recent_spend.h"
 #include "tariff/mesh/mesh_role.h"
@@ -44,8 +45,8 @@ class Pools {
   void Unlink(HostId id) { At(id).peer = nullptr; }
   // `spent_us` is its lane time since its last load.
   void OnLoad(Time now, HostId id, const frame::HostLoad& load, uint64_t spent_us);
-  // Counts work against a host, and towards its pool's deadline.
-  void Charge(Time now, const Match& match, const Pipeline& pipeline);
+  // Counts work against a host, and towards its pool's deadline. Returns the host.
+  HostView& Charge(Time now, const Match& match, const Pipeline& pipeline);
   // Works out each pool's paces and starting price from its hosts'. A few times a second is enough.
   void Survey(Time now);
 
@@ -68,7 +69,8 @@ class Pools {
     return static_cast<int>(std::ranges::count_if(
         pools_[pool].hosts, [&](std::optional<HostId> id) { return id && At(*id).peer != nullptr; }));
   }
-  Peer& HostOf(const Match& match) const { return *At(*pools_[match.pool].hosts[match.host]).peer; }
+  HostId IdOf(const Match& match) const { return *pools_[match.pool].hosts[match.host]; }
+  Peer& HostOf(const Match& match) const { return *At(IdOf(match)).peer; }
   // Whether the host on that link still has that place.
   bool IsAt(LinkId link, int pool, int place) const {
     if (pool >= std::ssize(pools_) || place >= std::ssize(pools_[pool].hosts)) return false;
@@ -81,11 +83,13 @@ class Pools {
   std::vector<PoolView> Only(const ProductView& product, absl::FunctionRef<bool(const Peer&)> eligible) const;
   // In the order of their names. They last until the next change.
   std::span<const ProductView> products() const { return products_; }
-  // Null if no product has that layout.
   bool by_pools() const { return snapshot_ && snapshot_->pipelines().by_pools(); }
+  // Null if no product has that layout.
   const ProductView* WithLayout(uint64_t layout) const {
-    const auto found = by_layout_.find(layout);
-    return found != by_layout_.end() ? &products_[found->second] : nullptr;
+    return last_product_.Get(layout, [this](uint64_t key) {
+      const auto found = by_layout_.find(key);
+      return found != by_layout_.end() ? &products_[found->second] : nullptr;
+    });
   }
   // Rises whenever a pool is formed.
   uint64_t revision() const { return revision_; }
@@ -190,6 +194,7 @@ class Pools {
   std::vector<ProductView> products_;
   std::vector<std::vector<Figures>> figures_;
   absl::flat_hash_map<uint64_t, int> by_layout_;
+  LastFound<uint64_t, const ProductView> last_product_;
   uint64_t revision_ = 0;
   uint64_t reported_revision_ = 0;
   Time all_reported_at_ = kLongAgo;

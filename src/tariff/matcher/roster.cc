@@ -78,6 +78,7 @@ float Roster::CeilingOf(LinkId link) const {
 void Roster::Leave(Time now, const Peer& peer) {
   const auto place = places_.extract(peer.link);
   if (!place) return;
+  last_member_.Forget();
   Member& member = At(place.mapped());
   member.peer = nullptr;
   market_.Unlink(member.id);
@@ -105,9 +106,9 @@ void Roster::Refresh(Time now, const Peer& peer) {
 }
 
 void Roster::OnReply(Time now, const Peer& peer, const frame::Reply& reply) {
-  const auto place = places_.find(peer.link);
-  if (place == places_.end()) return;
-  RankerRecord& ranker = At(place->second).ranker;
+  Member* member = Find(peer.link);
+  if (member == nullptr) return;
+  RankerRecord& ranker = member->ranker;
   if (reply.outcome.answer) {
     ranker.OnAnswer();
     answered_at_ = now;
@@ -129,9 +130,8 @@ bool Roster::Unable(Time now, const Member& member) {
          member.outlier.Cause(now) != wire::NO_FAULT || (member.ranker.Lasting(now) && TrustsRecord(member));
 }
 
-bool Roster::Benched(Time now, const Member& member) const {
-  if (!member.ranker.Benched(now) || !capped_) return false;
-  if (!TrustsRecord(member)) return false;
+bool Roster::HasStandIn(Time now, const Member& member) const {
+  if (!capped_ || !TrustsRecord(member)) return false;
   return std::ranges::any_of(pools_, [&](const Pool& pool) {
     return std::ranges::any_of(pool.hosts, [&](const Member& other) {
       return other.peer != nullptr && other.peer->beat.serving() && !other.drained &&
@@ -140,18 +140,18 @@ bool Roster::Benched(Time now, const Member& member) const {
   });
 }
 
-void Roster::Refresh(Time now, Place place) {
-  Member& member = At(place);
-  HostView& host = View(place);
+void Roster::Refresh(Time now, Member& member, HostView& host) {
   if (member.peer != nullptr && member.peer->silent()) member.attendance.OnUnanswered();
-  const bool benched = member.outlier.Ejected(now) || Benched(now, member);
+  const bool benched = member.outlier.Ejected(now) || (member.ranker.Benched(now) && HasStandIn(now, member));
   const bool works = member.peer != nullptr && member.permitted && !benched && member.peer->beat.serving() &&
                      !member.peer->Ejected(now);
-  const bool usable = works && market_.Serves(member.id);
-  host.resumes = works && market_.Resumes(member.id);
+  const bool serves = market_.Serves(member.id);
+  const bool resumes = market_.Resumes(member.id);
+  const bool usable = works && serves;
+  host.resumes = works && resumes;
   const bool fit = member.peer != nullptr && (!member.drained || host.leaving) && !benched &&
                    member.peer->beat.serving() && !member.peer->silent() && !member.attendance.Silent(now) &&
-                   (market_.Serves(member.id) || market_.Resumes(member.id));
+                   (serves || resumes);
   const Fitness speed = member.slowness.slow() ? Fitness::kSlow : Fitness::kFit;
   const Fitness fitness = fit ? speed : Fitness::kOut;
   if (std::exchange(member.fitness, fitness) != fitness) ++revision_;
@@ -170,55 +170,57 @@ void Roster::OnBeat(Time now, const Peer& peer) {
 }
 
 void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const frame::HostLoad* load) {
-  const auto found = places_.find(peer.link);
-  if (found == places_.end()) return;
-  const auto [pool, offset] = found->second;
-  Member& member = pools_[pool].hosts[offset];
+  Member* const found = Find(peer.link);
+  if (found == nullptr) return;
+  Member& member = *found;
   HostView& host = market_.View(member.id);
   member.attendance.OnHeard(now, peer.beat.serving());
   if (member.uncounted_until && (now >= *member.uncounted_until || ceiling_ == 0)) {
     member.uncounted_until.reset();
-    TakeShare(found->second);
+    TakeShare(member.place);
     ++revision_;
   }
   // Only a version that the host stands on counts: one that has just started may hold an older one.
   member.version = std::max(member.version, peer.version);
   if (peer.version >= snapshot_->version()) member.up_to_date_at = now;
-  if (load == nullptr) {
-    Refresh(now, found->second);
-    member.unread.OnRead(received);
-    return host.NoteUnread(now, member.unread.size());
+  member.unread.OnRead(received);
+  if (load != nullptr) {
+    TakeLoad(now, member, host, *load);
+  } else if (!host.usable || member.fitness == Fitness::kOut || member.ranker.Benched(now)) {
+    Refresh(now, member, host);
   }
-  member.short_of_cores = load->short_of_cores;
-  const uint64_t spent_us = load->spent_us - std::min(load->spent_us, member.spent_us.value_or(UINT64_MAX));
-  if (member.own) pools_[pool].spend.Add(spent_us);
+  if (host.rate > 0) host.NoteUnread(now, member.unread.size());
+}
+
+void Roster::TakeLoad(Time now, Member& member, HostView& host, const frame::HostLoad& load) {
+  member.short_of_cores = load.short_of_cores;
+  const uint64_t spent_us = load.spent_us - std::min(load.spent_us, member.spent_us.value_or(UINT64_MAX));
+  if (member.own) pools_[member.place.first].spend.Add(spent_us);
   const Compute spent{static_cast<float>(spent_us) * 1e-3F};
   member.busy.Add(now, spent);
   if (spent_us > 0) member.slowness.OnWork();
-  member.spent_us = load->spent_us;
-  market_.OnLoad(now, member.id, *load, member.own ? spent_us : 0);
-  Refresh(now, found->second);
+  member.spent_us = load.spent_us;
+  market_.OnLoad(now, member.id, load, member.own ? spent_us : 0);
+  Refresh(now, member, host);
   if (host.rate <= 0) return;
 
-  member.unread.OnRead(received);
-  host.free_at = host.baselines_done_at = now + FromMillis(Sane(load->blocked_ms, 1e3F));
+  host.free_at = host.baselines_done_at = now + FromMillis(Sane(load.blocked_ms, 1e3F));
   host.baselines_paid_at = member.lead.OnSpend(now, spent, host.rate);
-  host.tight_until = now + FromMillis(Sane(load->tight_ms, 1e6F));
-  host.overdrawn = load->overdrawn > 0.5F;
-  host.free_at +=
-      FromMillis(Sane(load->overdrawn, 1) * Millis(std::min(snapshot_->deadline() / 2, kDebtRepaid)));
-  host.Charge(now, {Sane(load->backlog.amount, 1e6F)}, {Sane(load->baseline_backlog.amount, 1e6F)});
-  host.Charge(now, member.unread.cost(), member.unread.baseline_cost());
-  host.NoteUnread(now, member.unread.size());
+  host.tight_until = now + FromMillis(Sane(load.tight_ms, 1e6F));
+  host.overdrawn = load.overdrawn > 0.5F;
+  if (load.overdrawn > 0)
+    host.free_at +=
+        FromMillis(Sane(load.overdrawn, 1) * Millis(std::min(snapshot_->deadline() / 2, kDebtRepaid)));
+  host.Charge(now, {Sane(load.backlog.amount, 1e6F)}, {Sane(load.baseline_backlog.amount, 1e6F)});
+  if (member.unread.size() > 0) host.Charge(now, member.unread.cost(), member.unread.baseline_cost());
 }
 
 void Roster::Charge(Time now, const Match& match, const Pipeline& pipeline, uint64_t ticket) {
-  const Place place = places_.at(market_.HostOf(match).link);
-  At(place).unread.Add(ticket, match.cost, match.baseline_cost);
+  Member& member = At(places_by_id_[static_cast<size_t>(market_.IdOf(match))]);
+  member.unread.Add(ticket, match.cost, match.baseline_cost);
   baselines_.Add(now, match.baseline_cost);
-  At(place).baselines.Add(now, match.baseline_cost);
-  market_.Charge(now, match, pipeline);
-  View(place).NoteUnread(now, At(place).unread.size());
+  member.baselines.Add(now, match.baseline_cost);
+  market_.Charge(now, match, pipeline).NoteUnread(now, member.unread.size());
 }
 
 void Roster::Refund(Time now, LinkId link, uint64_t ticket, Compute cost, Compute baseline_cost) {

@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
+#include "tariff/economy/last_found.h"
 #include "tariff/matcher/attendance.h"
 #include "tariff/matcher/busy_lanes.h"
 #include "tariff/matcher/crews.h"
@@ -48,8 +49,8 @@ class Roster {
   void SetCapped(Time now, bool capped);
   void SetShare(Time now, Place place, double lanes);
   std::optional<Place> PlaceOf(LinkId link) const {
-    const auto found = places_.find(link);
-    return found == places_.end() ? std::nullopt : std::optional(found->second);
+    const Member* member = Find(link);
+    return member != nullptr ? std::optional(member->place) : std::nullopt;
   }
   Fitness FitnessAt(Place place) const { return At(place).fitness; }
   // In lanes, by the host budget.
@@ -81,8 +82,8 @@ class Roster {
   void OnBeat(Time now, const Peer& peer);
   // As its last load said.
   bool IsShortOfCores(LinkId link) const {
-    const std::optional<Place> place = PlaceOf(link);
-    return place && At(*place).short_of_cores;
+    const Member* member = Find(link);
+    return member != nullptr && member->short_of_cores;
   }
   void OnReply(Time now, const Peer& peer, const frame::Reply& reply);
   // Its beat or its health has changed.
@@ -129,6 +130,8 @@ class Roster {
 
   struct Member {
     Pools::HostId id{};
+    // While it has a link.
+    Place place;
     Peer* peer = nullptr;
     bool own = true;
     double share = 0;
@@ -183,6 +186,13 @@ class Roster {
     std::vector<float> spare;
   };
 
+  // Null if no host on the roster has that link.
+  Member* Find(LinkId link) const {
+    return last_member_.Get(link, [this](LinkId key) {
+      const auto found = places_.find(key);
+      return found != places_.end() ? const_cast<Member*>(&At(found->second)) : nullptr;
+    });
+  }
   const Use& UseAt(Time now);
   Peers PeersOf(Time now, Place place) const;
   // The shares of faults of the other fit hosts, in all pools.
@@ -201,9 +211,11 @@ class Roster {
     return LeavingAt(place) ? std::min(version, At(place).undrained) : version;
   }
   static bool TrustsRecord(const Member& member);
-  // Whether its share is better spent by another host, since its ranker fails.
-  bool Benched(Time now, const Member& member) const;
-  void Refresh(Time now, Place place);
+  // For a host whose ranker keeps failing: whether its share is better spent by another.
+  bool HasStandIn(Time now, const Member& member) const;
+  void Refresh(Time now, Place place) { Refresh(now, At(place), View(place)); }
+  void Refresh(Time now, Member& member, HostView& host);
+  void TakeLoad(Time now, Member& member, HostView& host, const frame::HostLoad& load);
   void Describe(Time now, Duration period, int index, wire::CellReport::Pool& report);
   // Takes off the market those of the `former` pools' hosts that are no longer here.
   void Forget(Time now, const std::vector<Pool>& former);
@@ -223,6 +235,9 @@ class Roster {
   std::vector<Pool> pools_;
   Pools market_;
   absl::flat_hash_map<LinkId, Place> places_;
+  LastFound<LinkId, Member> last_member_;
+  // By their ids in `market_`, the places of the hosts that have a link.
+  std::vector<Place> places_by_id_;
   int usable_ = 0;
   int expected_ = 0;
   // By any host.

@@ -24,6 +24,7 @@ std::vector<LinkId> Roster::AdoptRegion(Time now, const SnapshotPtr& snapshot, s
   std::vector<Pool> old_pools = std::exchange(pools_, {});
   market_.Adopt(now, snapshot, region);
   const auto old_places = std::exchange(places_, {});
+  last_member_.Forget();
   usable_ = expected_ = 0;
   ++revision_;
   for (int index = 0; region && index < snapshot->policy().classes_size(); ++index) {
@@ -62,6 +63,7 @@ void Roster::Enrol(Time now, Peer& peer, bool own) {
   market_.Link(now, id, peer);
   if (offset < std::ssize(members)) market_.Remove(now, members[offset].id);
   members.resize(std::max<size_t>(members.size(), offset + 1));
+  last_member_.Forget();
   Member& member = members[offset] = {};
   member.id = id;
   member.peer = &peer;
@@ -80,7 +82,9 @@ void Roster::Enrol(Time now, Peer& peer, bool own) {
 void Roster::Settle(Time now, Place place) {
   Member& member = At(place);
   const wire::Hello& hello = member.peer->hello;
-  places_[member.peer->link] = place;
+  const auto id = static_cast<size_t>(member.id);
+  places_by_id_.resize(std::max(places_by_id_.size(), id + 1));
+  places_by_id_[id] = places_[member.peer->link] = member.place = place;
   const bool worked = !member.drained || LeavingAt(place);
   member.drained = all_drained_ || snapshot_->IsDrained(hello.name()) ||
                    (hello.named_after_machine() && !ProcessDrains(snapshot_->state(), hello.name()).empty());

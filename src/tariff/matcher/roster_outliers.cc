@@ -44,11 +44,11 @@ Roster::Peers Roster::PeersOf(Time now, Place place) const {
 }
 
 bool Roster::OnFirstReply(Time now, LinkId link, wire::RankerFault fault) {
-  const std::optional<Place> place = PlaceOf(link);
-  if (!place) return false;
-  Member& member = At(*place);
+  Member* const found = Find(link);
+  if (found == nullptr) return false;
+  Member& member = *found;
   if ((fault != wire::NO_FAULT || member.outlier.suspect()) && now >= member.usual_until) {
-    member.usual_faults = PeersOf(now, *place).usual;
+    member.usual_faults = PeersOf(now, member.place).usual;
     member.usual_until = now + kUsualLasts;
   }
   member.outlier.OnReply(now, fault, member.usual_faults);

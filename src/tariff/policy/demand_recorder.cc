@@ -26,6 +26,7 @@ constexpr size_t kBytesBesideCurves = 200;
 void DemandRecorder::Adopt(const Snapshot& snapshot) {
   const std::vector<std::string> before = std::exchange(regions_, RegionNames(snapshot.policy()));
   const Renumbering renumbering(before, regions_);
+  last_record_.Forget();
   records_.Adopt(
       snapshot.pipelines(), [](const PipelinePtr&) { return Record{}; },
       [](Record& record, const PipelinePtr& pipeline) { record.curves.Follow(pipeline->catalog()); });
@@ -44,7 +45,7 @@ void DemandRecorder::Adopt(const Snapshot& snapshot) {
 }
 
 void DemandRecorder::Count(const Pipeline& pipeline, const frame::Work& work, int weight) {
-  Record* record = records_.Find(pipeline.product());
+  Record* record = last_record_.Get(pipeline.product(), [this](ProductId key) { return records_.Find(key); });
   if (record == nullptr || work.entry.region >= regions_.size()) return;
   const DemandKey key =
       DemandKey::Of(work.entry.region,

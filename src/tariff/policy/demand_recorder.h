@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "tariff/economy/demand.h"
+#include "tariff/economy/last_found.h"
 #include "tariff/economy/rota.h"
 #include "tariff/frame/types.h"
 #include "tariff/policy/snapshot.h"
@@ -46,6 +47,7 @@ class DemandRecorder {
 
   std::vector<std::string> regions_;
   ByProduct<Record> records_;
+  LastFound<ProductId, Record> last_record_;
   Rota rota_;
   // The sum of all periods.
   Time clock_;

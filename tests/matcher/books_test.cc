@@ -77,7 +77,7 @@ TEST_F(MatchersBooks, RejectionsAndFailuresCountForTheLaneTimeThatTheyTook) {
     if (lane_us) reply.lane_time = Duration(*lane_us);
     for (int request = 0; request < 100; ++request) {
       Order& order = Take({}, 1, true);
-      order.trade.match.baseline_cost = {4};
+      order.match.baseline_cost = {4};
       order.reason = v1::Refusal::RANKER_FAILED;
       if (request % 2 == 0) {
         books_.OnRejection(order, reply);

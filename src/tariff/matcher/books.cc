@@ -19,7 +19,7 @@ std::optional<int> DepthOf(const Pipeline& pipeline, const frame::Work& work, co
 }
 
 float InBaselines(const Order& order, Duration lane_time) {
-  return Millis(lane_time) / std::max(order.trade.match.baseline_cost.amount, 1e-3F);
+  return Millis(lane_time) / std::max(order.match.baseline_cost.amount, 1e-3F);
 }
 
 bool AnyOverdrawn(std::span<const PoolView> pools) {
@@ -117,7 +117,7 @@ void Books::Explain(Time now, const Order& order, frame::Answer& answer) const {
   explanation.set_matcher_ms(Millis(now - order.started));
   explanation.set_earlier_ms(Millis(order.matched_at - order.started));
   if (work.terms.fixed_depth == kBaseline) explanation.set_stop(WhyOnlyTheBaseline(order));
-  if (order.trade.match.lacks_the_best && explanation.stop() == v1::Explanation::DEEPEST)
+  if (order.match.lacks_the_best && explanation.stop() == v1::Explanation::DEEPEST)
     explanation.set_stop(v1::Explanation::PLACEMENT);
   if (!region_) return;
   const std::string_view name = answer.host;
@@ -135,8 +135,8 @@ void Books::OnAnswer(Time now, Order& order, frame::Reply& reply) {
   const Catalog* catalog = account != nullptr && account->pipeline->id() == order.layout
                                ? &account->pipeline->SeenBy(work.bid.study->candidate())
                                : nullptr;
-  if (order.trade.shadow_depth && catalog != nullptr)
-    answer.tail.Edit().set_shadow_depth(catalog->depths()[*order.trade.shadow_depth].name);
+  if (order.match.shadow_depth && catalog != nullptr)
+    answer.tail.Edit().set_shadow_depth(catalog->depths()[*order.match.shadow_depth].name);
   if (answer.tail && answer.tail->has_explanation()) Explain(now, order, answer);
   answered_at_ = now;
   if (!reply.provisional) ++answers_;
@@ -146,7 +146,7 @@ void Books::OnAnswer(Time now, Order& order, frame::Reply& reply) {
     ++account->answers_by_depth[*depth];
     account->worth += TrueWorth(work.bid, *depth);
     account->lane_time += reply.lane_time.value_or(Duration{});
-    market_.OnAnswer(now, order.trade.match, *depth, now - order.matched_at);
+    market_.OnAnswer(now, order.match, *depth, now - order.matched_at);
     if (order.logged && config_.on_decision) {
       v1::Answer logged;
       frame::Fill(answer, logged);
@@ -172,7 +172,10 @@ void Books::TakeBackDemand(Order& order) {
   }
 }
 
-void Books::TakeOutOfPrices(Order& order) { market_.OnRejection(std::exchange(order.first_match, {})); }
+void Books::TakeOutOfPrices(Order& order) {
+  if (const auto counted = std::exchange(order.counted, std::nullopt))
+    market_.OnRejection(counted->pool, counted->sample);
+}
 
 void Books::TakeBackNeed(Order& order) {
   if (const std::optional<Time> counted = std::exchange(order.needed_at, std::nullopt))

@@ -135,11 +135,10 @@ void HandoffMarket::Ask(Time now, const Stock& stock, int offset, const Rates& r
   }
 }
 
-std::shared_ptr<const frame::Handoff> HandoffMarket::TermsOf(const Bargain& best) const {
-  auto terms = std::make_shared<frame::Handoff>();
-  terms->reserved = FromMillis(best.reserved_ms);
+const frame::Handoff& HandoffMarket::TermsOf(const Bargain& best) {
+  terms_.reserved = FromMillis(best.reserved_ms);
   const std::vector<Splits::Head>& heads = request_.product->pipeline->splits().heads();
-  terms->worth.reserve(heads.size());
+  terms_.worth.clear();
   const Seller seller(request_, *request_.product->On(best.match.pool), best.match.host);
   // A host counts worth from the baseline's.
   const Worth of_baseline = seller.Later(ScorersOf(request_.product->catalog().depths()[kBaseline].stages));
@@ -150,9 +149,9 @@ std::shared_ptr<const frame::Handoff> HandoffMarket::TermsOf(const Bargain& best
       if (const Quote* quote = Best(split, best.match.pool, best.reserved_ms))
         most = std::max(most, (request_.worth[split.depth] + later).amount - quote->charge);
     }
-    terms->worth.push_back(most);
+    terms_.worth.push_back(most);
   }
-  return terms;
+  return terms_;
 }
 
 DepthSet HandoffMarket::Lower(const Stock& stock, int offset, DepthSet reached, std::span<Compute> costs,

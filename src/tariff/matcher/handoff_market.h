@@ -31,7 +31,8 @@ struct Rates {
         backlog(backlog_ms / horizon_ms),
         to_midpoint(0.5F / (host.rate * host.speed * horizon_ms)) {}
 
-  // Costs stay those of a host of speed 1: a slow host does less for the same price. `Floats` is a float, or a vector of them.
+  // Costs stay those of a host of speed 1: a slow host does less for the same price. `Floats` is a float, or
+  // a vector of them.
   template <class Floats>
   Floats Charge(Floats cost) const {
     const Floats asked = price.amount * Congestion(backlog + cost * to_midpoint);
@@ -73,8 +74,8 @@ class HandoffMarket {
   // Replaces `best` if a handoff from this host is better.
   void Ask(Time now, const Stock& stock, int offset, const Rates& rates, Compute baseline,
            Bargain& best) const;
-  // For the one of those that has won.
-  std::shared_ptr<const frame::Handoff> TermsOf(const Bargain& best) const;
+  // For the one of those that has won. They last until the next call.
+  const frame::Handoff& TermsOf(const Bargain& best);
   // Lowers the costs of the depths that this host reaches more cheaply by a handoff, or only by one, since
   // they are not `reached`. Returns those. A tail counts in this pool's lane time, by the two prices.
   DepthSet Lower(const Stock& stock, int offset, DepthSet reached, std::span<Compute> costs,
@@ -103,6 +104,7 @@ class HandoffMarket {
   float work_ms_ = 0;
   // By tail, cheapest first.
   std::vector<std::vector<Quote>> quotes_;
+  frame::Handoff terms_;
 };
 
 }  // namespace tariff

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <optional>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include "tariff/matcher/pools.h"
@@ -17,15 +18,24 @@ class Laggards {
 
   // Its beat or its health has changed.
   void Observe(Time now, const Peer& host);
-  // The pools without the hosts that this first attempt should avoid. Nothing if there are none, or if the
-  // others are too few to take their work.
-  std::optional<std::vector<PoolView>> Without(Time now, const Pools& pools, const ProductView& product,
-                                               float value, Duration time_left);
+  // The pools without the hosts that this first attempt should avoid. Empty if there are none, or if the
+  // others are too few to take their work. They last until the next call.
+  std::span<const PoolView> Without(Time now, const Pools& pools, const ProductView& product, float value,
+                                    Duration time_left) {
+    ranks_.Add(value);
+    return now < any_until_ ? Sift(now, pools, product, value, time_left) : std::span<const PoolView>();
+  }
 
  private:
+  std::span<const PoolView> Sift(Time now, const Pools& pools, const ProductView& product, float value,
+                                 Duration time_left);
+
   ValueRanks ranks_;
   // No host lags after this.
   Time any_until_ = kLongAgo;
+  // For the request in hand. They are members so that it allocates nothing.
+  std::vector<std::pair<int, int>> left_out_;
+  std::vector<PoolView> views_;
 };
 
 }  // namespace tariff

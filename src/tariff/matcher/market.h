@@ -10,55 +10,11 @@
 #include "tariff/economy/inventory.h"
 #include "tariff/frame/types.h"
 #include "tariff/matcher/affinity.h"
+#include "tariff/matcher/host_view.h"
 #include "tariff/policy/snapshot.h"
 #include "tariff/wire/link.pb.h"
 
 namespace tariff {
-
-// A matcher's picture of one host.
-struct HostView {
-  // When its planned work, and its baselines alone, will be done at the pace of its allowance.
-  Time free_at = kLongAgo;
-  Time baselines_done_at = kLongAgo;
-  // The same for its baselines, if it first made up for having run ahead. See MeterLead.
-  Time baselines_paid_at = kLongAgo;
-  // Until then, one more baseline would cut its planned work.
-  Time tight_until = kLongAgo;
-  // Lane time that it may spend in each unit of time: its allowance times its lanes.
-  float rate = 0;
-  float lanes = 1;
-  // Its speed against the rest of its pool.
-  float speed = 1;
-  // A hash of its name. Unlike its place, that is the same at every matcher, so affinity can go by it.
-  uint32_t identity = 0;
-  // Baselines alone take it past its allowance. The slack up to the hard limit is not for steady use.
-  bool overdrawn = false;
-  // Whether it may be given work.
-  bool usable = false;
-  // It is drained, but others have yet to get its share. It takes only baselines that they have no room for.
-  bool leaving = false;
-  // Whether it may be given a request's later stages, and if it is usable, asked to hand one off.
-  bool resumes = false;
-  // It has so many requests unread that its own thread, and not only its lanes, would keep another waiting.
-  bool flooded = false;
-
-  // The dearest work that it could finish in time, on a host of speed 1. Its backlog gives way to work that
-  // is worth more.
-  Compute MostCost(Duration time_left, float backlog_ms) const;
-  // `cost` is on a host of speed 1.
-  bool FitsBaseline(Time now, Compute cost, Duration time_left) const;
-  void Charge(Time now, Compute cost, Compute baseline_cost);
-  // After Charge. However little lane time they take, it is not free until it has read them.
-  void NoteUnread(Time now, size_t requests);
-  float BacklogMs(Time now) const { return Millis(std::max(free_at - now, Duration::zero())); }
-  float BaselineWaitMs(Time now) const { return Millis(std::max(baselines_done_at - now, Duration::zero())); }
-  float PacedWaitMs(Time now) const { return std::max(Millis(baselines_paid_at - now), BaselineWaitMs(now)); }
-};
-
-// BaselineWaitMs or PacedWaitMs. The first is what a baseline meets if the host's meter does not stop it.
-// Hosts that stay at their limit must be fed by the second, or they run in bursts and refuse everyone in
-// between.
-using Wait = float (HostView::*)(Time now) const;
 
 // A matcher's hosts of one class that have the same inventory. A pool keeps its index while it has hosts, and
 // so does a host within it. A place that has been given up has no rate.
@@ -167,9 +123,12 @@ struct Match {
   // A depth that the host lacks is worth more than any that it has.
   bool lacks_the_best = false;
   // Set if the host is expected to leave the later stages of `depth` to another. `cost` is then of the rest.
-  std::shared_ptr<const frame::Handoff> handoff{};
+  // The terms last only until the next match.
+  const frame::Handoff* handoff = nullptr;
   // The scorers of `depth` that are the other host's part.
   ScorerSet elsewhere = 0;
+  // In shadow mode: the depth that the market would have chosen.
+  std::optional<uint8_t> shadow_depth{};
 };
 
 // Decides where in a cell each request goes.
@@ -199,8 +158,8 @@ class Market {
   }
   // A match ended in a final answer at `depth`, this long after it was made.
   virtual void OnAnswer(Time /*now*/, const Match& /*match*/, int /*depth*/, Duration /*took*/) {}
-  // A match took no lane time, since the ranker rejected its request.
-  virtual void OnRejection(const Match& /*match*/) {}
+  // A match that was `counted` took no lane time, since the ranker rejected its request.
+  virtual void OnRejection(int /*pool*/, uint32_t /*sample*/) {}
   virtual Price PriceOf(int pool) const = 0;
 };
 

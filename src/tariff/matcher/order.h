@@ -2,8 +2,8 @@
 
 #include "tariff/frame/kept.h"
 #include "tariff/matcher/cache_odds.h"
+#include "tariff/matcher/market.h"
 #include "tariff/matcher/queue_deadline.h"
-#include "tariff/matcher/trader.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/mesh/requests.h"
 #include "tariff/mesh/tagged_calls.h"
@@ -44,9 +44,14 @@ struct Order : OpenRequest {
   std::optional<Time> needed_at;
   // The lane time that its failed or rejected attempts took, in baselines.
   float ran = 0;
-  Trader::Trade trade;
-  // The one by which the prices count it.
-  Match first_match;
+  // The latest.
+  Match match;
+  // Set while the prices count it, by its first match.
+  struct Counted {
+    int pool = 0;
+    uint32_t sample = 0;
+  };
+  std::optional<Counted> counted;
   // What its key's visit is filed under, or 0; and how long before its match each scorer had run on that
   // host.
   uint64_t affinity = 0;

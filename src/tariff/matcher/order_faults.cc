@@ -4,13 +4,6 @@
 
 namespace tariff {
 
-wire::RankerFault Orders::FaultOf(const frame::Reply& reply) {
-  if (reply.outcome.answer) return reply.empty ? wire::EMPTY_LISTS : wire::NO_FAULT;
-  if (reply.outcome.error) return wire::REJECTIONS;
-  const std::optional<frame::Refusal>& refusal = reply.outcome.refusal;
-  return refusal && refusal->reason == v1::Refusal::RANKER_FAILED ? wire::FAILURES : wire::NO_FAULT;
-}
-
 bool Orders::Doubts(Time now, Order& order, Peer& host, frame::Reply& reply) {
   const wire::RankerFault fault = FaultOf(reply);
   // Other refusals say nothing of the ranker.

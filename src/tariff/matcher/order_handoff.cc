@@ -67,7 +67,9 @@ bool Orders::HandOff(Time now, Order& order, const Peer& first, frame::Reply& re
     Forward(now, order, copy);
   }
   order.held = std::make_unique<frame::Kept<frame::Reply>>(std::move(reply));
-  order.trade.match = *match;
+  const std::optional<uint8_t> shadow_depth = order.match.shadow_depth;
+  order.match = *match;
+  order.match.shadow_depth = shadow_depth;
   warm_.OnMatch(now, order, *product);
   order.matched_at = now;
   // Copies of one request share a run only if they go on from the same work, since the answer names its host.

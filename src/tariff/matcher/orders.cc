@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "tariff/matcher/probe_match.h"
-#include "tariff/matcher/soonest.h"
 #include "tariff/mesh/open_limit.h"
 #include "tariff/mesh/tenant_load.h"
 
@@ -11,24 +9,10 @@ namespace tariff {
 namespace {
 
 constexpr size_t kMaxOpen = 200'000;
-// With time for fewer baselines than this, an order goes to the host that would finish one first.
-constexpr float kFewBaselines = 5;
-// A hedge ejects its host, so none is sent until a known queue has taken this many times its forecast.
-constexpr float kQueueOverrun = 1.5F;
 // Hosts state the lane time only of work with a tenant. No share can have this name.
 constexpr std::string_view kOthers = "-";
 // What a probe that its host refuses is taken to have wasted. Hosts keep their own, exact account.
 constexpr Duration kRefusedProbe = FromMillis(10);
-
-bool HasOtherHost(std::span<const PoolView> pools, const ProductView& product) {
-  int usable = 0;
-  for (const Stock& stock : product.stocks) {
-    for (const HostView& host : pools[stock.pool].hosts) {
-      if (host.usable && ++usable > 1) return true;
-    }
-  }
-  return false;
-}
 
 // What the request's best depth in its pool would take beyond its match.
 Compute UnmetBy(const Match& match, const ProductView* product, const frame::Work& work) {
@@ -42,10 +26,6 @@ Compute UnmetBy(const Match& match, const ProductView* product, const frame::Wor
   std::array<Compute, kMaxDepths> costs{};
   stock.Costs(product->catalog(), work, costs);
   return std::max(costs[best] - costs[match.depth], Compute{});
-}
-
-Probes::Figure BaselineOf(const Order& order) {
-  return {Probes::SourceOf(order.work.bid, order.work.request.surface), Probes::kWholeBaseline};
 }
 
 }  // namespace
@@ -170,150 +150,6 @@ void Orders::Start(Time now, Order& order) {
   dispatcher_.Finish(now, order);
 }
 
-std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::span<const PoolView> pools,
-                                           const ProductView& product, Affinity* affinity) {
-  const frame::Work& work = order.work;
-  const Duration time_left = order.due - now - HopMargin(order.due - now);
-  // A short request may pass the others, which only its host can tell. So it may join any queue that they
-  // may.
-  const float longest_wait_ms =
-      std::max(Queues::kShortest * Millis(dispatcher_.deadline()),
-               dispatcher_.IsShort(order) ? Queues::kLongest * Millis(queues_.Deadline(product)) : 0);
-  const auto soonest = [&]() -> std::optional<Trader::Trade> {
-    // A short request cannot afford a longer queue for the sake of an even pace.
-    const bool paced = !dispatcher_.IsShort(order) && queues_.Full(now, product);
-    const Wait by = paced ? &HostView::PacedWaitMs : &HostView::BaselineWaitMs;
-    const std::optional<Match> match =
-        MatchSoonest(now, pools, product, work, time_left, longest_wait_ms, by);
-    if (!match) return std::nullopt;
-    return Trader::Trade{*match};
-  };
-  if (work.entry.baseline_only) {
-    const std::optional<Match> match = packer_.Match(now, pools, product, work, time_left);
-    return match ? Trader::Trade{*match} : soonest();
-  }
-  if (time_left < 2 * rhythm().patience) {
-    std::optional<Trader::Trade> first = soonest();
-    if (!first) return first;
-    const float lanes = pools[first->match.pool].hosts[first->match.host].lanes;
-    if (kFewBaselines * first->match.cost.amount > Millis(time_left) * lanes) return first;
-  }
-  const std::optional<Trader::Trade> trade = trader_.Choose(now, pools, product, work, time_left, affinity);
-  return trade ? trade : soonest();
-}
-
-void Orders::MayProbe(Time now, Order& order, const ProductView& product,
-                      std::optional<Trader::Trade>& trade) {
-  const frame::Work& work = order.work;
-  const Duration time_left = order.due - now - HopMargin(order.due - now);
-  if (trade && !IsTight(roster_.views(), trade->match, time_left)) return;
-  if (work.attempt.retry || time_left < rhythm().patience || !probes_.MayRun(now, BaselineOf(order))) return;
-  const bool ruled_out = !trade;
-  if (ruled_out) {
-    const std::optional<Match> match = MatchProbe(now, roster_.views(), product, work, time_left);
-    if (!match) return;
-    trade = Trader::Trade{*match};
-  }
-  order.probe = true;
-  order.long_shot = ruled_out && now > probe_answered_at_ + kWindow;
-}
-
-bool Orders::Stranded(const Order& order) const {
-  const Peer* host = order.attempts.empty() ? nullptr : mesh_.FindPeer(order.attempts.back().link);
-  return host != nullptr && !host->beat.serving();
-}
-
-Upstream* Orders::Choose(Time now, OpenRequest& request) {
-  auto& order = static_cast<Order&>(request);
-  const ProductView* product = ProductOf(order);
-  if (!in_policy_ || product == nullptr) return nullptr;
-  const bool stays = queues_.Crowded(*product) || order.work.entry.baseline_only || now < order.queued_until;
-  if (stays && dispatcher_.IsQueued(order) && !Stranded(order)) return nullptr;
-  Affinity* affinity = warm_.Recall(now, order, *product);
-  std::optional<Trader::Trade> trade;
-  if (order.attempts.empty()) {
-    const float value = order.work.bid.value;
-    if (const auto prompt = laggards_.Without(now, roster_.pools(), *product, value, order.due - now))
-      trade = Trade(now, order, *prompt, *product, affinity);
-    if (!trade) trade = Trade(now, order, roster_.views(), *product, affinity);
-    MayProbe(now, order, *product, trade);
-  }
-  // Hosts fail together, so those that have just spoken come first. One whose ranker fails at once looks
-  // idle.
-  for (const bool doubtful : {false, true}) {
-    if (trade || order.attempts.empty()) break;
-    const auto eligible = [&](const Peer& host) {
-      return dispatcher_.MayTry(now, order, host) &&
-             (doubtful ||
-              (host.probed_at == kNever && now >= host.suspect_until && !roster_.IsSuspect(host.link)));
-    };
-    trade = Trade(now, order, roster_.pools().Only(*product, eligible), *product, affinity);
-  }
-  if (!trade && queues_.AtLimit(*product) && !order.Has(Attempt::State::kEnded)) {
-    order.reason = v1::Refusal::OVER_HARD_LIMIT;
-    queues_.OnOverflow(now, *product);
-  }
-  if (!trade) return nullptr;
-  order.trade = *trade;
-  warm_.OnMatch(now, order, *product);
-  if (order.attempts.empty()) order.first_match = trade->match;
-  return &roster_.pools().HostOf(trade->match);
-}
-
-bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
-  auto& order = static_cast<Order&>(request);
-  auto& host = static_cast<Peer&>(to);
-  const Match& match = order.trade.match;
-  const ProductView& product = *ProductOf(order);
-  order.matched_at = now;
-  // What two rankers have failed is likely to fail again, so it counts only once its host says so.
-  const bool doomed = std::ranges::count_if(order.attempts, &Attempt::failed) >= 2;
-  roster_.Charge(now, doomed ? Match{.pool = match.pool, .host = match.host} : match, *product.pipeline,
-                 host.sent);
-  order.place.emplace(
-      queues_.Join(match, order.work.bid.value, TimeoutOf(order), dispatcher_.IsShort(order)));
-  const PoolView& pool = roster_.views()[match.pool];
-  // Where calls cost time, a baseline also waits for one to end or fill.
-  const bool calls = product.On(match.pool)->pays_for_calls;
-  order.queued_until = now + FromMillis(kQueueOverrun * pool.hosts[match.host].BaselineWaitMs(now)) +
-                       (calls ? dispatcher_.DeadlineOf(order) / 3 : Duration::zero());
-  frame::Work& work = order.work;
-  work.attempt.may_bounce =
-      !queues_.Crowded(product) && HasOtherHost(roster_.views(), product) && Dispatcher::MayBounce(order);
-  Deliver(now, order, host);
-  // Another cell may be able to serve it for certain.
-  if (order.long_shot && !std::exchange(order.warned, true)) Warn(now, order);
-  return work.attempt.may_bounce;
-}
-
-void Orders::Deliver(Time now, Order& order, Peer& host) {
-  const Match& match = order.trade.match;
-  ReturnDeposit(order);
-  shares_.Charge(order.work.entry.tenant, match.cost, match.baseline_cost);
-  if (!order.work.entry.tenant.empty()) order.deposit = Order::Deposit{match.cost, match.baseline_cost};
-
-  frame::Work& work = order.work;
-  frame::Attempt& attempt = work.attempt;
-  attempt.time_left = order.due - now - HopMargin(order.due - now) -
-                      std::min(host.round_trip(), dispatcher_.RhythmOf(order).pulse);
-  attempt.sent_at = now;
-  attempt.margin = order.margin + host.lateness.get();
-  attempt.casualties = order.casualties();
-  frame::Terms& terms = work.terms;
-  terms.price = match.price;
-  terms.horizon = match.horizon;
-  terms.handoff.reset();
-  if (match.handoff) terms.handoff = *match.handoff;
-  terms.trial = order.probe && order.attempts.empty();
-  terms.fixed_depth = match.fixed ? std::optional<uint32_t>(match.depth) : std::nullopt;
-  terms.hold_after = holding_.After(dispatcher_.deadline());
-  budget_->FillWork(now, host, work);
-  // A second host needs the first one's version, even if that could otherwise wait.
-  const bool behind = work.tail && host.offered < Version{work.tail->resume().version()};
-  behind ? mesh_.SendWork(host, work) : mesh_.network().SendFrame(host.link, &work);
-  mesh_.BeatAlong(now, host);
-}
-
 void Orders::OnCancel(Time now, Peer& gateway, uint64_t id) {
   const auto sender = senders_.find(gateway.link);
   if (sender == senders_.end()) return;
@@ -326,7 +162,7 @@ void Orders::Withdraw(Time now, uint64_t id) {
   // A warning counts as a refusal only now that no answer can follow it.
   if (order.replied && !order.answered()) books_.OnRefusal(order, order.reason);
   if (books_.OnCancel(now, order) && !order.attempts.empty()) {
-    const Match& match = order.trade.match;
+    const Match& match = order.match;
     roster_.Refund(now, order.attempts.back().link, order.attempts.back().number, match.cost,
                    order.answered() ? Compute{} : match.baseline_cost);
   }
@@ -395,28 +231,18 @@ void Orders::Follow(Time now, Peer& host, frame::Reply& reply) {
   auto* order = static_cast<Order*>(dispatcher_.requests().Find(reply.id));
   if (order != nullptr && order->held && host.hello.resumes()) return OnSecondReply(now, *order, host, reply);
   if (order != nullptr && Doubts(now, *order, host, reply)) return;
-  if (reply.outcome.refusal) {
-    using enum Dispatcher::Refused;
-    const v1::Refusal::Reason reason = reply.outcome.refusal->reason;
-    if (order != nullptr) {
-      if (IsRankers(reason)) books_.OnRankerFailure(*order, reply);
-      if (std::exchange(order->probe, false)) probes_.Charge(now, BaselineOf(*order), kRefusedProbe, lanes_);
-    }
-    return dispatcher_.OnRefusal(now, host, reply.id, reason,
-                                 reason == v1::Refusal::OVER_HARD_LIMIT ? kBounced : kFinally,
-                                 reply.outcome.refusal->casualties);
-  }
+  if (reply.outcome.refusal) return OnRefusal(now, order, host, reply);
   const bool served = FaultOf(reply) == wire::NO_FAULT;
   if (dispatcher_.OnAnswer(now, host, reply.id, reply.provisional, served) == nullptr) return;
   if (!order->faults.empty()) JudgeFaults(now, *order, host, reply);
-  if (order->place) queues_.OnServed(now, order->trade.match.pool, now - order->started);
+  if (order->place) queues_.OnServed(now, order->match.pool, now - order->started);
   order->place.reset();
   if (reply.outcome.answer && !reply.provisional) {
     holding_.OnFinalAnswer(now, reply.queueing_delay);
     warm_.OnAnswer(now, *order, host.link, reply);
     // A request that never runs wants nothing, so only an answer counts.
-    if (const frame::Work& work = order->work; !work.entry.tenant.empty() && !work.entry.baseline_only)
-      shares_.OnUnmet(work.entry.tenant, UnmetBy(order->trade.match, ProductOf(*order), work));
+    if (const frame::Work& work = order->work; order->deposit && !work.entry.baseline_only)
+      shares_.OnUnmet(work.entry.tenant, UnmetBy(order->match, ProductOf(*order), work));
   }
   reply.load.reset();
   reply.warm_cost.clear();
@@ -430,16 +256,22 @@ void Orders::Follow(Time now, Peer& host, frame::Reply& reply) {
   }
   if (reply.outcome.error) {
     books_.OnRejection(*order, reply);
-    roster_.TakeBackBaseline(order->matched_at,
-                             order->trade.match.baseline_cost * (1 - std::min(order->ran, 1.F)));
+    roster_.TakeBackBaseline(order->matched_at, order->match.baseline_cost * (1 - std::min(order->ran, 1.F)));
   }
   const std::unique_ptr<OpenRequest> closed = reply.provisional ? nullptr : dispatcher_.Close(*order);
   Forward(now, *order, reply);
 }
 
-void Orders::ReturnDeposit(Order& order) {
-  const std::optional<Order::Deposit> deposit = std::exchange(order.deposit, std::nullopt);
-  if (deposit) shares_.Settle(order.work.entry.tenant, deposit->cost * -1, deposit->baseline * -1);
+void Orders::OnRefusal(Time now, Order* order, Peer& host, const frame::Reply& reply) {
+  using enum Dispatcher::Refused;
+  const v1::Refusal::Reason reason = reply.outcome.refusal->reason;
+  if (order != nullptr) {
+    if (IsRankers(reason)) books_.OnRankerFailure(*order, reply);
+    if (std::exchange(order->probe, false)) probes_.Charge(now, BaselineOf(*order), kRefusedProbe, lanes_);
+  }
+  dispatcher_.OnRefusal(now, host, reply.id, reason,
+                        reason == v1::Refusal::OVER_HARD_LIMIT ? kBounced : kFinally,
+                        reply.outcome.refusal->casualties);
 }
 
 void Orders::Finish(Time now, OpenRequest& request) {

@@ -2,6 +2,8 @@
 
 #include <optional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "absl/container/flat_hash_set.h"
 #include "tariff/cost/probes.h"
@@ -14,6 +16,7 @@
 #include "tariff/matcher/roster.h"
 #include "tariff/matcher/soonest.h"
 #include "tariff/matcher/tenant_shares.h"
+#include "tariff/matcher/trader.h"
 #include "tariff/matcher/warm_hosts.h"
 #include "tariff/mesh/dispatcher.h"
 #include "tariff/mesh/tagged_calls.h"
@@ -88,12 +91,26 @@ class Orders final : private Dispatcher::Hop {
 
   void OnPoolsChanged(Time now);
   Sender& SenderOf(Peer& gateway);
-  std::optional<Trader::Trade> Trade(Time now, const Order& order, std::span<const PoolView> pools,
-                                     const ProductView& product, Affinity* affinity);
-  // For a first attempt, whose `trade` may be none.
-  void MayProbe(Time now, Order& order, const ProductView& product, std::optional<Trader::Trade>& trade);
+
+  // order_matching.cc, with Choose and Send. `time_left` is what a host would have.
+  std::optional<Match> MatchFirst(Time now, Order& order, const ProductView& product, Affinity* affinity);
+  std::optional<Match> MatchAgain(Time now, const Order& order, const ProductView& product,
+                                  Affinity* affinity);
+  std::optional<Match> MatchIn(Time now, const Order& order, std::span<const PoolView> pools,
+                               const ProductView& product, Duration time_left, Affinity* affinity);
+  std::optional<Match> MatchBaseline(Time now, const Order& order, std::span<const PoolView> pools,
+                                     const ProductView& product, Duration time_left);
+  // For a first attempt that has no `match`, or a tight one.
+  void MayProbe(Time now, Order& order, const ProductView& product, Duration time_left,
+                std::optional<Match>& match);
+  // Charges the order's tenant for its match, and sends the work.
+  void Deliver(Time now, Order& order, Peer& host);
   // Whether the host that it was last sent to has stopped serving, as one does whose ranker seems to hang.
   bool Stranded(const Order& order) const;
+
+  static Probes::Figure BaselineOf(const Order& order) {
+    return {Probes::SourceOf(order.work.bid, order.work.request.surface), Probes::kWholeBaseline};
+  }
   // Null once an edit has changed the product's layout. Its gateway then carries it over.
   const ProductView* ProductOf(const Order& order) const { return roster_.pools().WithLayout(order.layout); }
   // The policy's deadline, unless the order is short.
@@ -102,17 +119,25 @@ class Orders final : private Dispatcher::Hop {
   }
   // Passes a reply on, or tries its order elsewhere.
   void Follow(Time now, Peer& host, frame::Reply& reply);
-  // Charges the order's tenant for its trade, and sends the work.
-  void Deliver(Time now, Order& order, Peer& host);
+  // `order` is null if it has ended.
+  void OnRefusal(Time now, Order* order, Peer& host, const frame::Reply& reply);
   void Withdraw(Time now, uint64_t id);
   // A caller's copy through another gateway does not know of them.
   uint32_t CasualtiesOfTwin(uint64_t key) const;
-  void ReturnDeposit(Order& order);
+  void ReturnDeposit(Order& order) {
+    if (const std::optional<Order::Deposit> deposit = std::exchange(order.deposit, std::nullopt))
+      shares_.Settle(order.work.entry.tenant, deposit->cost * -1, deposit->baseline * -1);
+  }
   void Refuse(Time now, Order& order, bool still_trying);
   void Forward(Time now, Order& order, frame::Reply& reply);
 
   // order_faults.cc
-  static wire::RankerFault FaultOf(const frame::Reply& reply);
+  static wire::RankerFault FaultOf(const frame::Reply& reply) {
+    if (reply.outcome.answer) return reply.empty ? wire::EMPTY_LISTS : wire::NO_FAULT;
+    if (reply.outcome.error) return wire::REJECTIONS;
+    const std::optional<frame::Refusal>& refusal = reply.outcome.refusal;
+    return refusal && refusal->reason == v1::Refusal::RANKER_FAILED ? wire::FAILURES : wire::NO_FAULT;
+  }
   // Counts a reply for or against its host. Returns whether it has set it aside, and asked another host.
   bool Doubts(Time now, Order& order, Peer& host, frame::Reply& reply);
   // For the reply that is passed on. It tells against the hosts that had a fault, unless it has one too.
@@ -160,6 +185,10 @@ class Orders final : private Dispatcher::Hop {
   Lag input_lag_;
   AnswerHolding holding_;
   Time pulse_at_ = kNever;
+  // Under a cap every work has a tail for its sublease, and under handoffs many have terms. Each is lent its
+  // memory while it is sent.
+  Rare<wire::WorkTail> spare_tail_;
+  std::vector<float> spare_worths_;
 };
 
 }  // namespace tariff

@@ -31,12 +31,12 @@ std::optional<Match> MatchTail(Time now, std::span<const PoolView> pools, const 
 
 // A host that lacks the depth runs as many of its stages as it can, in half of the time.
 void AddHandoff(Time now, std::span<const PoolView> pools, const ProductView& product,
-                const frame::Work& work, Duration time_left, Match& match) {
+                const frame::Work& work, Duration time_left, Match& match, frame::Handoff& terms) {
   const Stock& stock = *product.On(match.pool);
   const HostView& host = pools[match.pool].hosts[match.host];
   if (Has(stock.depths, match.depth) || !host.resumes) return;
   const std::vector<Splits::Head>& heads = product.pipeline->splits().heads();
-  frame::Handoff terms;
+  terms.worth.clear();
   Compute longest;
   for (const Splits::Head& head : heads) {
     const bool sold = Holds(stock.resumable, head.scorers) &&
@@ -48,13 +48,14 @@ void AddHandoff(Time now, std::span<const PoolView> pools, const ProductView& pr
   if (longest == Compute{}) return;
   terms.reserved = time_left / 2;
   match.cost = longest / host.speed;
-  match.handoff = std::make_shared<frame::Handoff>(std::move(terms));
+  match.handoff = &terms;
 }
 
 }  // namespace
 
 std::optional<Match> MatchAtDepth(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                  const frame::Work& work, Duration time_left, int depth) {
+                                  const frame::Work& work, Duration time_left, int depth,
+                                  frame::Handoff* terms) {
   std::optional<Match> best;
   float best_ms = 0;
   std::array<Compute, kMaxDepths> costs{};
@@ -73,7 +74,8 @@ std::optional<Match> MatchAtDepth(Time now, std::span<const PoolView> pools, con
       best_ms = done_ms;
     }
   }
-  if (best && product.hands_off) AddHandoff(now, pools, product, work, time_left, *best);
+  if (best && product.hands_off && terms != nullptr)
+    AddHandoff(now, pools, product, work, time_left, *best, *terms);
   return best;
 }
 

@@ -40,8 +40,8 @@ class PricedMarket final : public Market {
   std::optional<Match> ChooseSecond(Time now, std::span<const PoolView> pools, const ProductView& product,
                                     const frame::Work& work, Duration time_left, const Match& first, int held,
                                     Affinity* affinity) override;
-  void OnRejection(const Match& match) override {
-    if (match.counted && prices_.Has(match.pool)) prices_.SetOf(match.pool).loop.TakeBack(match.sample);
+  void OnRejection(int pool, uint32_t sample) override {
+    if (prices_.Has(pool)) prices_.SetOf(pool).loop.TakeBack(sample);
   }
   Price PriceOf(int pool) const override { return prices_.Of(pool); }
 
@@ -67,6 +67,7 @@ class PricedMarket final : public Market {
   // failing model. If the first has one, also the least busy for each other set of models.
   using Hosts = absl::InlinedVector<int, 4>;
   Hosts Candidates(Time now, const PoolView& pool, const Stock& stock, Duration time_left) const;
+  Hosts AllCandidates(Time now, const PoolView& pool, const Stock& stock, Duration time_left) const;
   void AddOtherModels(Time now, const PoolView& pool, const Stock& stock, Duration time_left,
                       Hosts& hosts) const;
   // Replaces `best` if the host has a better depth to offer, counting `saving` in its favour.
@@ -110,6 +111,25 @@ void PricedMarket::Seed(std::span<const PoolView> pools, const ProductView& prod
 
 PricedMarket::Hosts PricedMarket::Candidates(Time now, const PoolView& pool, const Stock& stock,
                                              Duration time_left) const {
+  // Nearly always the least busy host is the only one worth asking. Finding it takes no branch.
+  int least = -1;
+  Time least_at = kNever;
+  for (int index = 0; const HostView& host : pool.hosts) {
+    const bool sooner = static_cast<int>(host.usable) & static_cast<int>(host.free_at < least_at);
+    least = sooner ? index : least;
+    least_at = sooner ? host.free_at : least_at;
+    ++index;
+  }
+  if (least < 0) return {};
+  const HostView& host = pool.hosts[least];
+  if (now >= host.tight_until && host.speed >= kHealthySpeed && stock.DepthsOn(least) == stock.depths &&
+      host.FitsBaseline(now, depths_.cost[kBaseline], time_left))
+    return {least};
+  return AllCandidates(now, pool, stock, time_left);
+}
+
+PricedMarket::Hosts PricedMarket::AllCandidates(Time now, const PoolView& pool, const Stock& stock,
+                                                Duration time_left) const {
   std::array<int, 2> found{-1, -1};
   std::array<Time, 2> free_at{kNever, kNever};
   const auto sooner = [&](const HostView& host) { return host.free_at < free_at[1]; };
@@ -237,7 +257,8 @@ uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const P
   }
   const Compute least = costs[cheapest];
   for (Compute& cost : costs) cost -= least;
-  return loop_->OnSample(match.pool, least, ConcaveHull(depths_.worth, costs, own | elsewhere, depths_.worth[cheapest]));
+  return loop_->OnSample(match.pool, least,
+                         ConcaveHull(depths_.worth, costs, own | elsewhere, depths_.worth[cheapest]));
 }
 
 Prices::Set& PricedMarket::Begin(const ProductView& product, const frame::Work& work) {
@@ -323,7 +344,8 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
     for (const int host : hosts) Ask(now, pool, stock, host, time_left, {}, best);
     const std::optional<int> written = writes_.LeastBusy(now, stock.pool, pool);
     // The host that leads would only repeat its offer.
-    if (written == best.match.host && best.match.pool == stock.pool && best.surplus != kNoSurplus && !hands_off_ && !keyed_) {
+    if (written == best.match.host && best.match.pool == stock.pool && best.surplus != kNoSurplus &&
+        !hands_off_ && !keyed_) {
       best.surplus += (loop_->price(stock.pool) * writes_.saving()).amount;
     } else if (written && fits(*written)) {
       Ask(now, pool, stock, *written, time_left, writes_.saving(), best);
@@ -331,7 +353,7 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   }
   if (best.surplus == kNoSurplus) return std::nullopt;
   if (best.match.depth == kBaseline) JoinShortestQueue(now, pools, product, work, time_left, best);
-  if (best.reserved_ms > 0) best.match.handoff = handoffs_.TermsOf(best);
+  if (best.reserved_ms > 0) best.match.handoff = &handoffs_.TermsOf(best);
   if (affinity != nullptr) TellLaterWorth(best.match, 0, *affinity);
   if (work.request.explain) {
     const DepthSet held = product.On(best.match.pool)->DepthsOn(best.match.host);

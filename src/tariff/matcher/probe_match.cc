@@ -5,16 +5,11 @@
 namespace tariff {
 namespace {
 
-// Shares of the time left: a run that is tight, the longest wait for a probe, and what one is reckoned at.
-constexpr float kTight = 0.7F;
+// Shares of the time left: the longest wait for a probe, and what one is reckoned at.
 constexpr float kLongestWait = 0.33F;
 constexpr float kReckoned = 0.25F;
 
 }  // namespace
-
-bool IsTight(std::span<const PoolView> pools, const Match& match, Duration time_left) {
-  return match.baseline_cost.amount > kTight * Millis(time_left) * pools[match.pool].hosts[match.host].lanes;
-}
 
 std::optional<Match> MatchProbe(Time now, std::span<const PoolView> pools, const ProductView& product,
                                 const frame::Work& work, Duration time_left) {

@@ -30,7 +30,8 @@ float SpanMs(Duration deadline) {
 
 void Queues::Adopt(Duration deadline) {
   deadline_ = deadline;
-  while (queues_.size() < pools_.views().size()) queues_.push_back({ValueRanks(seed_)});
+  while (queues_.size() < pools_.views().size())
+    queues_.push_back(std::make_unique<Queue>(Queue{ValueRanks(seed_)}));
 }
 
 int Queues::Usable(int pool) const {
@@ -46,8 +47,9 @@ float Queues::ShortestWaitMs(Time now, int pool, Wait wait) const {
 }
 
 void Queues::Survey() {
-  for (int pool = 0; Queue & queue : queues_) {
-    const int usable = Usable(pool++);
+  for (int pool = 0; pool < std::ssize(queues_); ++pool) {
+    Queue& queue = *queues_[pool];
+    const int usable = Usable(pool);
     queue.usual_hosts = std::max(usable, std::exchange(queue.surveyed_hosts, usable));
   }
 }
@@ -55,8 +57,9 @@ void Queues::Survey() {
 bool Queues::Update(Time now, bool serving) {
   bool news = false;
   bool all = serving;
+  any_crowded_ = false;
   for (int pool = 0; pool < std::ssize(queues_); ++pool) {
-    Queue& queue = queues_[pool];
+    Queue& queue = *queues_[pool];
     // Once crowded, a pool stays so until its queues have halved.
     const Duration patience = PatienceFor(DeadlineOf(pool));
     const Time by = now + (queue.crowded ? patience / 2 : patience);
@@ -65,6 +68,7 @@ bool Queues::Update(Time now, bool serving) {
           return host.usable && host.baselines_done_at < by && !(host.overdrawn && host.free_at > now);
         });
     all = all && crowded;
+    any_crowded_ = any_crowded_ || crowded;
     const Duration wait = crowded ? FromMillis(ShortestWaitMs(now, pool)) : Duration{};
     const bool open = serving && (!crowded || Usable(pool) > 0);
     if (open == queue.open && crowded == queue.crowded && std::chrono::abs(wait - queue.wait) < patience / 2)
@@ -81,18 +85,18 @@ bool Queues::Update(Time now, bool serving) {
 void Queues::Describe(wire::CellLoad& load) const {
   load.set_crowded(crowded_);
   if (crowded_ && !queues_.empty())
-    load.set_wait_ms(Millis(std::ranges::min_element(queues_, {}, &Queue::wait)->wait));
+    load.set_wait_ms(Millis((*std::ranges::min_element(queues_, {}, &Queue::wait))->wait));
   size_t pool = 0;
   for (wire::PoolLoad& own : *load.mutable_pools()) {
     while (pools_.views()[pool].key != PoolKey{own.pool()}) ++pool;
-    own.set_crowded(queues_[pool].crowded);
-    own.set_wait_ms(Millis(queues_[pool].wait));
+    own.set_crowded(queues_[pool]->crowded);
+    own.set_wait_ms(Millis(queues_[pool]->wait));
   }
 }
 
-bool Queues::Crowded(const ProductView& product) const {
+bool Queues::AllCrowded(const ProductView& product) const {
   return std::ranges::all_of(product.stocks,
-                             [&](const Stock& stock) { return queues_[stock.pool].crowded; }) &&
+                             [&](const Stock& stock) { return queues_[stock.pool]->crowded; }) &&
          std::ranges::any_of(product.stocks, [&](const Stock& stock) { return Usable(stock.pool) > 0; });
 }
 
@@ -100,7 +104,7 @@ bool Queues::AtLimit(const ProductView& product) const {
   if (!Crowded(product)) return false;
   int balance = 0;
   for (const Stock& stock : product.stocks)
-    balance += 2 * Usable(stock.pool) - queues_[stock.pool].usual_hosts;
+    balance += 2 * Usable(stock.pool) - queues_[stock.pool]->usual_hosts;
   return balance > 0;
 }
 
@@ -113,42 +117,42 @@ Duration Queues::Deadline(const ProductView& product) const {
 void Queues::OnOverflow(Time now, const ProductView& product) {
   for (const Stock& stock : product.stocks) {
     if (ShortestWaitMs(now, stock.pool) > kShortest * SpanMs(DeadlineOf(stock.pool)))
-      queues_[stock.pool].full_until = now + kWindow;
+      queues_[stock.pool]->full_until = now + kWindow;
   }
 }
 
 void Queues::OnOrder(const ProductView& product, float value, bool may_bounce) {
   for (const Stock& stock : product.stocks) {
-    queues_[stock.pool].turned_away *= 1 - kStep;
-    if (!may_bounce) queues_[stock.pool].ranks.Add(value);
+    queues_[stock.pool]->turned_away *= 1 - kStep;
+    if (!may_bounce) queues_[stock.pool]->ranks.Add(value);
   }
 }
 
 // A rank takes a pass over the latest values, and counts only in a crowd.
 QueueDeadline::Place Queues::Join(const Match& match, float value, Duration timeout, bool is_short) {
-  Queue& queue = queues_[match.pool];
+  Queue& queue = *queues_[match.pool];
   return {queue.deadline, match.baseline_cost, timeout, is_short, queue.crowded ? queue.ranks.Of(value) : 1};
 }
 
 void Queues::OnTurnedAway(Time now, const ProductView& product) {
   bool many = false;
   for (const Stock& stock : product.stocks) {
-    queues_[stock.pool].turned_away += kStep;
-    many = many || queues_[stock.pool].turned_away > kFewTurnedAway;
+    queues_[stock.pool]->turned_away += kStep;
+    many = many || queues_[stock.pool]->turned_away > kFewTurnedAway;
   }
   if (many) OnOverflow(now, product);
 }
 
-bool Queues::Full(Time now, const ProductView& product) const {
+bool Queues::AllFull(Time now, const ProductView& product) const {
   return std::ranges::all_of(product.stocks,
-                             [&](const Stock& stock) { return now < queues_[stock.pool].full_until; }) &&
+                             [&](const Stock& stock) { return now < queues_[stock.pool]->full_until; }) &&
          AtLimit(product);
 }
 
 bool Queues::Outbid(Time now, const ProductView& product, float value, Duration timeout) {
   for (const Stock& stock : product.stocks) {
     if (Usable(stock.pool) == 0) continue;
-    Queue& queue = queues_[stock.pool];
+    Queue& queue = *queues_[stock.pool];
     const float rank = queue.ranks.Of(value);
     const float longest_ms =
         std::lerp(kShortest, kLongest, rank) * SpanMs(queue.deadline.For(rank, timeout, deadline_));
@@ -157,7 +161,7 @@ bool Queues::Outbid(Time now, const ProductView& product, float value, Duration 
                       ShortestWaitMs(now, stock.pool, &HostView::PacedWaitMs) <= longest_ms + lead_ms;
     if (fits || queue.deadline.Outlasts(timeout)) return false;
   }
-  for (const Stock& stock : product.stocks) queues_[stock.pool].full_until = now + kWindow;
+  for (const Stock& stock : product.stocks) queues_[stock.pool]->full_until = now + kWindow;
   return true;
 }
 

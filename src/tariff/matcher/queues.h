@@ -1,6 +1,7 @@
 #pragma once
 
-#include <deque>
+#include <memory>
+#include <vector>
 
 #include "tariff/matcher/pools.h"
 #include "tariff/matcher/queue_deadline.h"
@@ -31,14 +32,14 @@ class Queues {
 
   // Whether all pools are.
   bool crowded() const { return crowded_; }
-  bool Crowded(const ProductView& product) const;
+  bool Crowded(const ProductView& product) const { return any_crowded_ && AllCrowded(product); }
   // Pools that have just lost most of their hosts are crowded too, but those may be back in a moment.
   bool AtLimit(const ProductView& product) const;
   // The longest among the product's queues.
   Duration Deadline(const ProductView& product) const;
   QueueDeadline::Place Join(const Match& match, float value, Duration timeout, bool is_short);
   // A baseline has come after this long.
-  void OnServed(Time now, int pool, Duration wait) { queues_[pool].deadline.OnServed(now, wait); }
+  void OnServed(Time now, int pool, Duration wait) { queues_[pool]->deadline.OnServed(now, wait); }
 
   // A baseline has found no place.
   void OnOverflow(Time now, const ProductView& product);
@@ -47,7 +48,7 @@ class Queues {
   void OnTurnedAway(Time now, const ProductView& product);
   // Whether its queues have lately overflowed, and are still at their limit. One that may yet drain refuses
   // nobody.
-  bool Full(Time now, const ProductView& product) const;
+  bool Full(Time now, const ProductView& product) const { return any_crowded_ && AllFull(now, product); }
   // For a request that meets full queues. The price of a place rises with a queue's length, so an overload
   // refuses the least worth first.
   bool Outbid(Time now, const ProductView& product, float value, Duration timeout);
@@ -70,17 +71,20 @@ class Queues {
     int surveyed_hosts = 0;
   };
 
+  bool AllCrowded(const ProductView& product) const;
+  bool AllFull(Time now, const ProductView& product) const;
   int Usable(int pool) const;
   // Of a baseline, on any usable host. At most a second, or the deadline.
   float ShortestWaitMs(Time now, int pool, Wait wait = &HostView::BaselineWaitMs) const;
-  Duration DeadlineOf(int pool) const { return queues_[pool].deadline.Within(deadline_); }
+  Duration DeadlineOf(int pool) const { return queues_[pool]->deadline.Within(deadline_); }
 
   const Pools& pools_;
   uint64_t seed_;
-  // By pool.
-  std::deque<Queue> queues_;
+  // By pool. Places point into them.
+  std::vector<std::unique_ptr<Queue>> queues_;
   Duration deadline_{};
   bool crowded_ = false;
+  bool any_crowded_ = false;
 };
 
 }  // namespace tariff

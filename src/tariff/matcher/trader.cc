@@ -10,14 +10,15 @@ namespace {
 
 // A host that has the time for the depth of the request's trial, and holds it or hands it off.
 std::optional<Match> MatchTrial(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                const frame::Work& work, Duration time_left) {
+                                const frame::Work& work, Duration time_left, frame::Handoff& terms) {
   const std::optional<int> depth = AssignedDepth(*product.pipeline, work.bid);
   std::optional<Match> match =
-      depth ? MatchAtDepth(now, pools, product, work, time_left, *depth) : std::nullopt;
+      depth ? MatchAtDepth(now, pools, product, work, time_left, *depth, &terms) : std::nullopt;
   if (!match) return match;
   const HostView& host = pools[match->pool].hosts[match->host];
-  if (match->handoff) time_left -= match->handoff->reserved;
-  const bool held = match->handoff || Has(product.On(match->pool)->DepthsOn(match->host), match->depth);
+  if (match->handoff != nullptr) time_left -= match->handoff->reserved;
+  const bool held =
+      match->handoff != nullptr || Has(product.On(match->pool)->DepthsOn(match->host), match->depth);
   return held && match->cost * host.speed <= host.MostCost(time_left, host.BacklogMs(now)) ? match
                                                                                            : std::nullopt;
 }
@@ -52,27 +53,30 @@ void Trader::Survey(std::span<const PoolView> pools) {
   }
 }
 
-std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> pools,
-                                            const ProductView& product, const frame::Work& work,
-                                            Duration time_left, Affinity* affinity) {
-  if (std::ranges::any_of(pools, [](const PoolView& pool) { return pool.leaving > 0; })) {
-    if (const std::optional<Match> match = MatchLeaving(now, pools, product, work, time_left))
-      return Trade{*match, std::nullopt};
+std::optional<Match> Trader::Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
+                                    const frame::Work& work, Duration time_left, Affinity* affinity) {
+  int leaving = 0;
+  for (const PoolView& pool : pools) leaving += pool.leaving;
+  if (leaving > 0) {
+    if (const std::optional<Match> match = MatchLeaving(now, pools, product, work, time_left)) return match;
   }
-  const auto by_price = [&] {
-    return affinity != nullptr ? market_->ChooseWarm(now, pools, product, work, time_left, *affinity)
-                               : market_->Choose(now, pools, product, work, time_left);
-  };
+  const Pipeline& pipeline = *product.pipeline;
+  return work.bid.study || pipeline.staged() || pipeline.pinned_depth()
+             ? ByPolicy(now, pools, product, work, time_left, affinity)
+             : ByPrice(now, pools, product, work, time_left, affinity);
+}
+
+std::optional<Match> Trader::ByPolicy(Time now, std::span<const PoolView> pools, const ProductView& product,
+                                      const frame::Work& work, Duration time_left, Affinity* affinity) {
   const std::optional<int> pinned = PinnedDepth(*product.pipeline, work.bid);
-  const std::optional<Match> tried = MatchTrial(now, pools, product, work, time_left);
-  if (tried && (pinned || !tried->handoff)) return Trade{*tried, std::nullopt};
-  const std::optional<Match> match =
-      pinned ? MatchAtDepth(now, pools, product, work, time_left, *pinned) : by_price();
+  const std::optional<Match> tried = MatchTrial(now, pools, product, work, time_left, trials_terms_);
+  if (tried && (pinned || tried->handoff == nullptr)) return tried;
+  std::optional<Match> match = pinned
+                                   ? MatchAtDepth(now, pools, product, work, time_left, *pinned, &pins_terms_)
+                                   : ByPrice(now, pools, product, work, time_left, affinity);
   // The market divides a handoff's time better, so one is forced only where the trial's bid does not buy it.
-  if (tried && !(match && match->handoff)) return Trade{*tried, std::nullopt};
-  if (!match) return std::nullopt;
-  Trade trade{*match, std::nullopt};
-  if (!pinned || !product.pipeline->shadow()) return trade;
+  if (tried && !(match && match->handoff != nullptr)) return tried;
+  if (!match || !pinned || !product.pipeline->shadow()) return match;
   const std::optional<frame::Work> unpinned = Unpinned(*product.pipeline, work);
   if (const std::optional<Match> would =
           market_->Choose(now, shadow_, product, unpinned ? *unpinned : work, time_left)) {
@@ -80,9 +84,9 @@ std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> 
     host.Charge(now, would->cost, {});
     // A real host would have cut what it could not do in time.
     host.free_at = std::min(host.free_at, now + product.pipeline->deadline());
-    trade.shadow_depth = would->depth;
+    match->shadow_depth = static_cast<uint8_t>(would->depth);
   }
-  return trade;
+  return match;
 }
 
 std::optional<Match> Trader::ChooseSecond(Time now, std::span<const PoolView> pools,

@@ -106,7 +106,7 @@ void WarmHosts::FileInherited() {
   if (!keys.keys().empty()) bequests_.push_back(std::move(bequest));
 }
 
-Affinity* WarmHosts::Recall(Time now, Order& order, const ProductView& product) {
+Affinity* WarmHosts::LookUp(Time now, Order& order, const ProductView& product) {
   const bool counted = std::exchange(order.affinity, 0) != 0;
   // A gateway routes by key only on some matcher's word, which is now likely to have been its predecessor's.
   if (now < inherited_at_ + kWindow && order.work.entry.affinity != 0) {
@@ -145,13 +145,9 @@ Affinity* WarmHosts::Recall(Time now, Order& order, const ProductView& product) 
   return &affinity_;
 }
 
-void WarmHosts::OnMatch(Time now, Order& order, const ProductView& product) {
+void WarmHosts::Expect(Time now, Order& order, const ProductView& product) {
   frame::Work& work = order.work;
-  work.entry.affinity = order.affinity;
-  work.terms.warm_chance.clear();
-  work.terms.later_worth.clear();
-  if (order.affinity == 0) return;
-  const Match& match = order.trade.match;
+  const Match& match = order.match;
   const int scorers = product.catalog().scorer_count();
   if (const Affinity::Host* host = affinity_.On(match.pool, match.host))
     work.terms.warm_chance.assign(host->chance.begin(), host->chance.begin() + scorers);
@@ -200,7 +196,7 @@ void WarmHosts::LearnSaving(Time now, const Order& order, const Stock& stock, st
 }
 
 void WarmHosts::Learn(Time now, const Order& order, LinkId host, const frame::Reply& reply) {
-  const Match& match = order.trade.match;
+  const Match& match = order.match;
   const ProductView* product = pools_.WithLayout(order.layout);
   if (product == nullptr) return;
   const size_t at = product->OffsetOf(match.pool);

@@ -25,9 +25,18 @@ class WarmHosts {
 
   // Before each attempt. Null if the order has no key, or its product saves nothing. It lasts until the next
   // call.
-  Affinity* Recall(Time now, Order& order, const ProductView& product);
-  // After Recall, once the order has its trade. Tells its work what to expect.
-  void OnMatch(Time now, Order& order, const ProductView& product);
+  Affinity* Recall(Time now, Order& order, const ProductView& product) {
+    if (!products_.empty() || now < inherited_at_ + kWindow) return LookUp(now, order, product);
+    order.affinity = 0;
+    return nullptr;
+  }
+  // After Recall, once the order has its match. Tells its work what to expect.
+  void OnMatch(Time now, Order& order, const ProductView& product) {
+    order.work.entry.affinity = order.affinity;
+    order.work.terms.warm_chance.clear();
+    order.work.terms.later_worth.clear();
+    if (order.affinity != 0) Expect(now, order, product);
+  }
   // A final answer, from any host that the order was sent to.
   void OnAnswer(Time now, const Order& order, LinkId host, const frame::Reply& reply) {
     if (order.affinity != 0 || !reply.warm_cost.empty()) Learn(now, order, host, reply);
@@ -68,6 +77,8 @@ class WarmHosts {
     wire::WarmKeys keys;
   };
 
+  Affinity* LookUp(Time now, Order& order, const ProductView& product);
+  void Expect(Time now, Order& order, const ProductView& product);
   // Files a few of the newest. All at once would stall a matcher just as it takes over.
   void FileInherited();
   static void Count(Time now, Product& product, Visit& visit);

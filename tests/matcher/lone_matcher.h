@@ -54,10 +54,11 @@ class LoneMatcher final : private Network {
       Greet(wire::Hello::GATEWAY, Credential::Kind::kRouter, number);
     for (int number = 0; number < hosts; ++number) {
       Greet(wire::Hello::HOST, Credential::Kind::kHost, number, lanes);
-      peers_.back().load = {.backlog = {20.F * static_cast<float>(lanes)},
-                            .layout = catalog().layout(),
-                            .pace = ByScorerList(catalog().scorer_count(), 1 / kSpeed),
-                            .call_ms = ByScorerList(catalog().scorer_count(), 0)};
+      frame::HostLoad& load = peers_.back().load;
+      load.backlog = {20.F * static_cast<float>(lanes)};
+      load.layout = catalog().layout();
+      load.pace.assign(catalog().scorer_count(), 1 / kSpeed);
+      load.call_ms.assign(catalog().scorer_count(), 0);
     }
     for (frame::Work& work : samples_) Draw(work);
     Wait(std::chrono::seconds(3));
@@ -144,7 +145,7 @@ class LoneMatcher final : private Network {
 
   void Greet(wire::Hello::Kind kind, Credential::Kind credential, int number = 0, int lanes = 0) {
     const LinkId link = LinkOf(peers_.size());
-    peers_.push_back({kind});
+    peers_.emplace_back().kind = kind;
     matcher_->OnOpen(now_, link, {credential, ""});
     wire::Message message;
     wire::Hello& hello = *message.mutable_hello();

@@ -18,5 +18,19 @@ TEST(UnreadWork, SumsWhatIsNeitherReadNorCancelled) {
   EXPECT_EQ(unread.baseline_cost().amount, 0);
 }
 
+TEST(UnreadWork, KeepsItsSumsWhileAHostStaysBehind) {
+  UnreadWork unread;
+  for (uint64_t ticket = 1; ticket <= 1000; ++ticket) {
+    unread.Add(ticket, {2}, {1});
+    if (ticket <= 5) continue;
+    unread.OnRead(ticket - 5);
+    unread.Cancel(ticket - 5);
+    ASSERT_EQ(unread.size(), 5);
+    ASSERT_EQ(unread.cost().amount, 10);
+  }
+  unread.Cancel(998);
+  EXPECT_EQ(unread.baseline_cost().amount, 4);
+}
+
 }  // namespace
 }  // namespace tariff

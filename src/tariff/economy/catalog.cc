@@ -209,15 +209,17 @@ void Catalog::Costs(std::span<const Compute> item_costs, std::span<const Compute
                     std::span<Compute> costs) const {
   const size_t count = depths_.size();
   const size_t scorers = scorers_.size();
-  const bool calls = !call_costs.empty() &&
-                     std::ranges::any_of(call_costs.first(scorers), [](Compute call) { return call != Compute{}; });
+  const bool calls = !call_costs.empty() && std::ranges::any_of(call_costs.first(scorers), [](Compute call) {
+    return call != Compute{};
+  });
   // A block's sums stay in vector registers.
   const auto sum_block = [&]<size_t kWidth>(size_t first, std::array<float, kWidth> sums) {
     const auto add = [&](Compute each, const float* counts) {
 #pragma omp simd
       for (size_t depth = 0; depth < kWidth; ++depth) sums[depth] += each.amount * counts[depth];
     };
-    for (size_t scorer = 0; scorer < scorers; ++scorer) add(item_costs[scorer], &items_[scorer * count + first]);
+    for (size_t scorer = 0; scorer < scorers; ++scorer)
+      add(item_costs[scorer], &items_[scorer * count + first]);
     for (size_t scorer = 0; calls && scorer < scorers; ++scorer)
       add(call_costs[scorer], &calls_[scorer * count + first]);
     for (size_t depth = 0; depth < kWidth; ++depth) costs[first + depth] = {sums[depth]};

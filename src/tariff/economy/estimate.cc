@@ -49,7 +49,8 @@ void Conform(const Catalog& catalog, frame::Bid& bid, std::optional<uint32_t>& f
   int wild_gains = 0;
   int wild_costs = 0;
   for (const float gain : bid.gain) wild_gains += std::abs(gain) <= 1000 * kMaxQuality ? 0 : 1;
-  for (const float cost : bid.item_cost_us) wild_costs += cost >= kMinItemCostUs && cost <= kMaxItemCostUs ? 0 : 1;
+  for (const float cost : bid.item_cost_us)
+    wild_costs += cost >= kMinItemCostUs && cost <= kMaxItemCostUs ? 0 : 1;
   sound &= wild_gains == 0;
   if (sound && wild_costs == 0) return;
   for (const float cost : bid.item_cost_us) sound &= cost > 0 && std::isfinite(cost);

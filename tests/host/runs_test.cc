@@ -55,6 +55,7 @@ TEST(Runs, AgreesWithAPlainMap) {
     Time due;
     std::string answer;
     bool finished = false;
+    uint64_t number = 0;
   };
   std::map<uint64_t, Known> known;
   Runs runs;
@@ -69,9 +70,11 @@ TEST(Runs, AgreesWithAPlainMap) {
       std::erase_if(known, [&](const auto& one) { return one.second.finished && one.second.due <= now; });
       known[key].due = now + Duration(random.Next() % (key % 8 == 0 ? 5000 : 200));
       runs.Open(now, key, known[key].due).copies.push_back({LinkId{1}, key});
+      known[key].number = runs.newest();
     } else if (run->finished()) {
       ASSERT_EQ(run->latest.Recall().outcome, ReplyWith(known[key].answer).outcome);
     } else {
+      ASSERT_EQ(&runs.Unfinished(key, known[key].number), run);
       ASSERT_EQ(run->copies.size(), 1);
       ASSERT_FALSE(run->answered());
       known[key] = {known[key].due, std::to_string(step), true};

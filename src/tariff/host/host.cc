@@ -153,7 +153,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     if (scorers_changed_) *beat.mutable_scorers() = self().scorers();
     beat.set_leaving(drained_at_ != kNever);
     if (now >= error_at_ + kErrorShown) error_.clear();
-    answer_load_.reset();
+    write_.load = nullptr;
     frame::HostLoad load;
     shelf_.DescribeInTurn(now, load);
     scheduler_.Describe(now, load);
@@ -203,10 +203,13 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   // The run stops once no copy is left.
   void Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_t> id);
   void NoteWarmth(Time now, const Job& job, frame::Reply& reply);
-  // Gives the reply the host's load, with what it knows of the `product`, which may be null.
+  // The host's load, with what it knows of the `product`, which may be null.
+  void Describe(Time now, const ProductShelf::Product* product, frame::HostLoad& load) {
+    shelf_.Describe(now, product, load);
+    scheduler_.Describe(now, load);
+  }
   frame::Reply& Describe(Time now, const ProductShelf::Product* product, frame::Reply& reply) {
-    shelf_.Describe(now, product, reply.load.emplace());
-    scheduler_.Describe(now, *reply.load);
+    Describe(now, product, reply.load.emplace());
     return reply;
   }
   // To every copy of the request.
@@ -225,10 +228,14 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   v1::RankRequest request_;
   // Of the last work, or null.
   Peer* sender_ = nullptr;
-  // Each answer is sent in this, so that those of one write and product share their load.
+  // Each answer is sent in this.
   frame::Reply answer_;
-  std::shared_ptr<const frame::HostLoad> answer_load_;
-  std::pair<uint64_t, const ProductShelf::Product*> answer_load_of_;
+  // The last answers that were sent together, and were of one product.
+  struct Write {
+    uint64_t number = 0;
+    const ProductShelf::Product* product = nullptr;
+    Counted<SharedLoad> load;
+  } write_;
   MainFeeder feeder_;
   RecentKeys recent_keys_;
   std::unique_ptr<Allowance> allowance_;
@@ -379,7 +386,7 @@ void HostRole::OnPeerWork(Time now, Peer& peer, frame::Work& work) {
     run->copies.push_back(copy);
     run->affinity = work.entry.affinity;
     if (product == nullptr)
-      return OnMalformed(now, {work.attempt.key}, UnknownProduct(work.request.product), {});
+      return OnMalformed(now, {.id = work.attempt.key}, UnknownProduct(work.request.product), {});
     return Begin(now, peer, *product, work, time_left);
   }
   if (!run->finished()) run->copies.push_back(copy);
@@ -398,7 +405,7 @@ void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product&
                      Duration time_left) {
   const Pipeline& pipeline = *product.pipeline;
   const Job::Origin origin{work.attempt.key, work.request.request_id,
-                           work.entry.tenant.empty() ? 0 : SeatOf(matcher)};
+                           work.entry.tenant.empty() ? 0 : SeatOf(matcher), runs_.newest()};
   if (const absl::Status unpacked = Unpack(work, request_); !unpacked.ok())
     return OnMalformed(now, origin, std::string(unpacked.message()), {});
   absl::StatusOr<std::unique_ptr<Ranking>> ranking;
@@ -446,7 +453,7 @@ void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product&
 void HostRole::NoteWarmth(Time now, const Job& job, frame::Reply& reply) {
   const Pace& pace = scheduler_.pace(job.pipeline());
   if (job.costs().any_warm()) job.costs().ReportWarmth(pace, reply);
-  if (const uint64_t key = runs_.Find(job.origin().id)->affinity)
+  if (const uint64_t key = runs_.Unfinished(job.origin().id, job.origin().run).affinity)
     recent_keys_.Add(now, key, job.costs().Warmed(pace));
 }
 
@@ -461,11 +468,10 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
     return Reply(now, job.origin(), Describe(now, product, reply));
   }
   frame::Reply& reply = answer_;
-  if (const decltype(answer_load_of_) of{scheduler_.write(), product};
-      !answer_load_ || of != answer_load_of_) {
-    answer_load_ =
-        std::make_shared<frame::HostLoad>(Describe(now, product, reply).load.value_or(frame::HostLoad()));
-    answer_load_of_ = of;
+  if (!write_.load || write_.number != scheduler_.write() || write_.product != product) {
+    write_ = {scheduler_.write(), product, Counted(new SharedLoad)};
+    Describe(now, product, *write_.load);
+    reply.load = *write_.load;
   }
   reply.lane_time = provisional ? std::nullopt : std::optional(job.spent());
   reply.provisional = provisional;
@@ -495,10 +501,10 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
 }
 
 void HostRole::Reply(Time now, const Job::Origin& origin, frame::Reply& reply) {
-  Runs::Run& run = *runs_.Find(origin.id);
+  Runs::Run& run = runs_.Unfinished(origin.id, origin.run);
   const bool first = !run.answered();
   run.latest.Keep(reply);
-  if (run.answered()) run.load = answer_load_;
+  if (run.answered()) run.load = write_.load;
   for (size_t index = 1; index < run.copies.size(); ++index) ReplyOnce(now, run.copies[index], first, reply);
   ReplyOnce(now, run.copies.front(), first, reply);
   if (!reply.provisional) runs_.End(run);

@@ -43,6 +43,8 @@ class Job final : public Pooled {
     uint64_t request_id = 0;
     // Of the matcher that sent it, and charges its tenant.
     uint32_t seat = 0;
+    // Its number in the host's `Runs`.
+    uint64_t run = 0;
   };
   // What a lane could take now: items of one stage on the way to the baseline, or after it to the target.
   struct Ready {

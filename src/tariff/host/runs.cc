@@ -30,7 +30,7 @@ void Runs::MakeRoom(Time due) {
     Run& run = At(oldest_);
     if (Forgotten(run)) {
       run.latest.Clear();
-      run.load.reset();
+      run.load = nullptr;
       continue;
     }
     if (run.due_ <= due || ++moves > kMostMoves) break;

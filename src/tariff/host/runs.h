@@ -1,15 +1,22 @@
 #pragma once
 
-#include <memory>
 #include <utility>
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
 #include "absl/hash/hash.h"
+#include "tariff/host/counted.h"
 #include "tariff/host/kept_answer.h"
+#include "tariff/mesh/pooled.h"
 #include "tariff/mesh/role.h"
 
 namespace tariff {
+
+// The load of one write, which its answers share.
+class SharedLoad final : public Pooled, public frame::HostLoad {
+  friend Counted<SharedLoad>;
+  int owners_ = 0;
+};
 
 // A host's requests by their key, so that copies of one share a run. A request is sent again when something
 // is slow, which is when a second run would cost most.
@@ -45,7 +52,7 @@ class Runs {
     uint64_t affinity = 0;
     KeptAnswer latest;
     // What went with that answer.
-    std::shared_ptr<const frame::HostLoad> load;
+    Counted<SharedLoad> load;
   };
 
   Runs() { Resize(kLeastRoom); }
@@ -59,6 +66,10 @@ class Runs {
     }
     return nullptr;
   }
+  // The run that Open has just made has this number, at least until the next Open.
+  uint64_t newest() const { return next_ - 1; }
+  // A run that has not ended, without a look at the buckets if it still has that number.
+  Run& Unfinished(uint64_t key, uint64_t number) { return number >= oldest_ ? At(number) : *Find(key); }
   // Its work has ended. Without an answer, a later copy may try again.
   void End(Run& run) {
     run.ended_after_ = opened_;

@@ -51,8 +51,11 @@ JobPtr JobQueue::Remove(Job& job) {
 inline void JobQueue::List(Job& job, bool baseline, bool optional) {
   if (std::exchange(job.listing_.baseline, baseline) != baseline)
     baseline ? Insert(baselines_, job) : Erase(baselines_, job);
+  if (optional || job.listing_.optional) ListOptional(job, optional);
+}
+
+void JobQueue::ListOptional(Job& job, bool optional) {
   const bool listed = std::exchange(job.listing_.optional, optional);
-  if (!listed && !optional) return;
   const Optional entry{&job, job.rank(), job.Left(), job.spare(), job.standing(), job.MayRun()};
   if (optional_.empty() || optional_.back().rank < job.rank()) return optional_.push_back(entry);
   const auto place = std::ranges::lower_bound(optional_, job.rank(), {}, &Optional::rank);

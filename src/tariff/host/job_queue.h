@@ -40,9 +40,10 @@ class JobQueue {
   std::span<Job* const> baselines() const { return baselines_; }
   std::span<const Optional> optional() const { return optional_; }
   // The next of the queued jobs that have come to have a baseline, or to be done or failed. Null if none has.
-  Job* TakeProgressed() {
+  Job* TakeProgressed() { return AnyProgressed() ? TakeFirstProgressed() : nullptr; }
+  bool AnyProgressed() {
     Update();
-    return progressed_.empty() ? nullptr : TakeFirstProgressed();
+    return !progressed_.empty();
   }
 
   size_t size() const { return all_.size(); }
@@ -65,6 +66,7 @@ class JobQueue {
   }
   void ListChanged();
   void List(Job& job, bool baseline, bool optional);
+  void ListOptional(Job& job, bool optional);
   Job* TakeFirstProgressed();
 
   Job::Tally tally_;

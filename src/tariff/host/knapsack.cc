@@ -50,7 +50,10 @@ void Knapsack::Join(size_t node) {
                    std::min(first.least_left, second.least_left - first.bought)};
 }
 
-bool Knapsack::Fits(const Ledger::Step& step) const {
+bool Knapsack::Fits(const Ledger::Step& step) {
+  if (!tight_ && ranges_[1].bought + step.cost.amount < least_room_) return true;
+  for (size_t node = ranges_.size() / 2 - 1; !tight_ && node > 0; --node) Join(node);
+  tight_ = true;
   if (step.cost.amount <= ranges_[1].least_left) return true;
   size_t node = ranges_.size() / 2 + step.job;
   Range from_job = ranges_[node];
@@ -73,8 +76,12 @@ Compute Knapsack::Buy(const Ledger::Step& step) {
   ranges_[node].bought += step.cost.amount;
   double left = ranges_[node].least_left -= step.cost.amount;
   for (; node > 1; node /= 2) {
-    left -= ranges_[node ^ 1].bought * static_cast<double>(node % 2);
-    Join(node / 2);
+    left -= node % 2 == 1 ? ranges_[node - 1].bought : 0;
+    if (tight_) {
+      Join(node / 2);
+    } else {
+      ranges_[node / 2].bought += step.cost.amount;
+    }
   }
   return {static_cast<float>(left)};
 }
@@ -89,8 +96,12 @@ void Knapsack::Solve(const Terms& terms) {
   choices_.assign(rooms_.size(), {});
   const size_t leaves = std::bit_ceil(rooms_.size());
   ranges_.assign(2 * leaves, {0, std::numeric_limits<double>::infinity()});
-  for (size_t job = 0; job < rooms_.size(); ++job) ranges_[leaves + job].least_left = rooms_[job].amount;
-  for (size_t node = leaves - 1; node > 0; --node) Join(node);
+  least_room_ = std::numeric_limits<double>::infinity();
+  for (size_t job = 0; job < rooms_.size(); ++job) {
+    ranges_[leaves + job].least_left = rooms_[job].amount;
+    least_room_ = std::min<double>(least_room_, rooms_[job].amount);
+  }
+  tight_ = false;
   bought_ = {};
   // A backlog on no allowance would give a price that tells nothing, and swamps every mean.
   const Price highest = std::max(terms.floor, terms.price * Congestion(1 / kLeastHorizon));

@@ -74,7 +74,7 @@ class Knapsack {
 
   Bid BidOf(size_t step) const;
   void Join(size_t node);
-  bool Fits(const Ledger::Step& step) const;
+  bool Fits(const Ledger::Step& step);
   // Returns what is then left of its job's room.
   Compute Buy(const Ledger::Step& step);
   // With the rest of its job.
@@ -87,7 +87,10 @@ class Knapsack {
   // A heap of each job's next step.
   std::vector<Bid> bids_;
   // A segment tree over the jobs: node n has the children 2n and 2n + 1, and the leaves are its second half.
+  // Above the leaves, `least_left` is kept only once some step might not have fitted.
   std::vector<Range> ranges_;
+  bool tight_ = false;
+  double least_room_ = 0;
   Compute bought_;
   Price cleared_;
   Price margin_;

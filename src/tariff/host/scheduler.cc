@@ -7,8 +7,6 @@
 namespace tariff {
 namespace {
 
-// Plans leave this much before a deadline, for wake-ups and for costs that are not yet measured.
-constexpr float kSlackMs = 0.5F;
 constexpr float kPlannedShare = 0.99F;
 // Baselines yet to come will run first. A matcher sends a busy host fewer than its mean.
 constexpr float kComingBaselines = 0.1F;
@@ -19,13 +17,8 @@ constexpr float kTightBaselines = 2;
 constexpr Duration kStandsForEachJob{50};
 constexpr int kSolutionsADeadline = 10;
 constexpr int kMostSolutionsADeadline = 50;
-// A baseline that takes this many times its estimate may have made others late.
-constexpr float kOverrun = 1.5F;
 // Lanes are short of cores if their work takes this many times as long as the allowance would make it.
 constexpr float kShortOfCores = 1.1F;
-constexpr int kOverstated = 2;
-// Headroom is kept for a call to take this many times its estimate.
-constexpr int kCoveredOverrun = 10;
 // After this long without a baseline, the cost of the last ones says nothing of the next.
 constexpr Duration kTypicalLapse = std::chrono::seconds(5);
 
@@ -54,125 +47,6 @@ void Scheduler::AgePace(Time now, Pace& pace) {
   if (now >= saves_until_) lanes_.Save(now, 0);
   const double allowance = lanes_.allowance() > 0 ? lanes_.pooled() : 1;
   pace.Age(now, FromSeconds(Seconds(kWindow) * allowance / 2));
-}
-
-void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallResult& result) {
-  Pace& pace = paces_.Of(call.scorer);
-  Pace::Observation seen{.requests = call.requests, .suspect = true};
-  bool telling = true;
-  const bool first = !lanes_.interruptible() && pace.Unmeasured(call.scorer);
-  for (size_t index = 0; index < call.parts.size(); ++index) {
-    const auto& [job, batch, optional] = call.parts[index];
-    const BatchResult& part = result[index];
-    (optional ? totals_.optional_spend : totals_.baseline_spend) += part.took;
-    if (ledger_ != nullptr && part.took > Duration::zero()) {
-      ledger_->OnGrant({job->origin().request_id, part.started, part.took, optional});
-    }
-    if (part.scored > 0) job->NoteWarmth(batch.scorer, pace);
-    const RequestCosts& costs = job->costs();
-    // A request's later calls only repeat its luck, but they do show what a call costs.
-    telling = telling && !part.failed && (!costs.Tried(batch.scorer) || !lanes_.interruptible());
-    // A caller's overstatement is for its gateway to mend, and must not make everyone's work seem cheap.
-    // A probe's later calls are expected at what its first has shown, but are still observed by the
-    // statement.
-    const Duration stated =
-        costs.Doubted(batch.scorer)
-            ? FromMillis((costs.Estimate(batch.scorer, part.scored) * pace.PlannedOf(call.scorer)).amount)
-            : Duration{};
-    Duration expected = std::max(batch.expected * part.scored / batch.size(), stated);
-    if (costs.Warm(batch.scorer)) {
-      const WarmCost& warm = pace.Warm(call.scorer);
-      expected = FromMillis(warm.measured() ? Millis(expected) * warm.share() : 0);
-      seen.warm += costs.Estimate(batch.scorer, part.scored);
-    }
-    if (costs.callers_costs() && part.took * kOverstated < expected) telling = false;
-    // Nor must a prior, unless nothing is known yet of what a call costs by itself.
-    if (costs.Unproved(batch.scorer) && !first) telling = false;
-    seen.asked += costs.Estimate(batch.scorer, part.scored);
-    seen.returned += costs.Estimate(batch.scorer, part.returned.value_or(part.scored));
-    seen.counted += part.returned.value_or(job->CandidatesIn(batch));
-    seen.took += part.took;
-    seen.suspect = seen.suspect && costs.Suspect(batch.scorer);
-  }
-  const bool overran = Millis(now - call.start) > kOverrun * Millis(call.expected) + kSlackMs;
-  const bool worse = overran && NoteWorstCase(now, call, result);
-  // Nobody can tell which request failed such a call, so each is tried again alone.
-  const bool unclear = result.size() > 1 && std::ranges::all_of(result, [](const BatchResult& part) {
-                         return part.failed && !part.lost && !part.busy && part.malformed.empty();
-                       });
-  const Compute fixed_before = pace.Fixed(call.scorer);
-  const float pace_before = pace.Of(call.scorer);
-  const bool news = telling && pace.Observe(now, call.scorer, seen);
-  const bool guessed = first && call.parts.front().job->costs().Unproved(call.parts.front().batch.scorer);
-  const Compute fixed = news || guessed ? pace.Fixed(call.scorer) : fixed_before;
-  // Those that wait would else be metered by a pace that is known to be wrong.
-  const bool jumped = !lanes_.interruptible() && pace.Of(call.scorer) > pace_before * kOverrun;
-  const bool outdated = news || guessed || worse || jumped;
-  for (size_t index = 0; outdated && index < jobs_.size(); ++index)
-    jobs_.all()[index]->Reprice(PaceOf(*jobs_.all()[index]));
-  for (size_t index = 0; index < call.parts.size(); ++index) {
-    const auto& [job, batch, optional] = call.parts[index];
-    const BatchResult& part = result[index];
-    // A call that found no items says nothing of their cost.
-    const RequestCosts::Timing own{
-        .items_took = std::max(Compute{Millis(part.took)} - fixed, Compute{}),
-        .fewest_items = pace.FewestScored(call.scorer, static_cast<float>(part.scored),
-                                          static_cast<float>(part.returned.value_or(part.scored)))};
-    const bool borne_out = job->Return(
-        batch, part, call.parts.size() == 1 && part.returned != 0 ? std::optional(own) : std::nullopt);
-    Settle(now, *job);
-    if (borne_out) OnPriorBorneOut(now, job->costs().PriorOf(batch.scorer));
-    MeterStatements(now, *job);
-    if (unclear) {
-      job->Isolate(batch.scorer);
-      continue;
-    }
-    const bool rankers_fault = part.failed && !part.busy && part.malformed.empty();
-    if (optional && (rankers_fault || (!part.failed && part.scored > 0)))
-      failing_.OnBatch(now, call.scorer, job->kind(), job->origin().id, part.failed, part.lost || overran);
-    if (!part.failed) continue;
-    totals_.ranker_failures += rankers_fault ? 1 : 0;
-    job->FailFrom(batch.begin + part.scored, part);
-    // A call that was lost in a stall says nothing of its request, which is worth sending again.
-    if (call.start < revived_at_ && absl::IsInternal(job->status()) && job->queued())
-      Refuse(now, *job, {.reason = v1::Refusal::NO_TIME});
-  }
-  if (!call.optional()) lanes_.SetFixed(now, FromMillis(pace.Fixed(call.scorer).amount));
-  ++totals_.calls;
-  if (std::ranges::any_of(result, &BatchResult::busy)) OnRankerBusy(now);
-  const MeteredLanes::Part& front = call.parts.front();
-  const bool slow = result.front().scored < front.batch.size() || overran || front.job->costs().probes() ||
-                    front.job->costs().Unproved(front.batch.scorer);
-  // A job that has failed must not be refused for another reason.
-  if (std::ranges::any_of(result, &BatchResult::failed)) Retire(now);
-  if (news || (!front.optional && !front.job->has_baseline() && slow)) HandBackLateBaselines(now);
-}
-
-bool Scheduler::NoteWorstCase(Time now, const MeteredLanes::Running& call, const CallResult& result) {
-  if (lanes_.interruptible() || std::ranges::any_of(result, &BatchResult::failed)) return false;
-  Duration took{};
-  int items = 0;
-  for (const BatchResult& part : result) {
-    took += part.took;
-    items += part.scored;
-  }
-  const Duration slack = FromSeconds((kWindowLimit - 1) * lanes_.allowance() * Seconds(kWindow));
-  if (took <= std::max(call.expected * kCoveredOverrun, slack) || items == 0) return false;
-  WorstCase& worst = paces_.Of(call.scorer).worst_case(call.scorer);
-  worst.OnOverrun(now, {Millis(took) / static_cast<float>(items)}, lanes_.Overspent(now));
-  return worst.At(now) > Compute{};
-}
-
-void Scheduler::Settle(Time now, Job& job) {
-  if (!job.MayOwe()) return;
-  ChargeProbes(now, job);
-  std::optional<wire::Overage> more = job.TakeOverage();
-  if (!more) return;
-  std::vector<wire::Overage>& sums = overages_[job.origin().seat];
-  const auto sum = std::ranges::find(sums, more->tenant(), &wire::Overage::tenant);
-  if (sum == sums.end()) return sums.push_back(*std::move(more));
-  sum->set_lane_us(sum->lane_us() + more->lane_us());
-  sum->set_baseline_us(sum->baseline_us() + more->baseline_us());
 }
 
 void Scheduler::MoveOveragesTo(uint32_t seat, frame::Reply& reply) {
@@ -217,7 +91,7 @@ void Scheduler::Advance(Time now) {
 
 void Scheduler::Decide(Time now) {
   unplanned_at_ = kNever;
-  Expire(now);
+  if (hung_ || (!jobs_.empty() && jobs_.all().front()->due() <= now)) Expire(now);
   if (now >= stands_until_ || jobs_.size() <= kLongQueue) Solve(now);
   const auto on_failure = [&](const Job& job, ScorerKey scorer, const absl::Status& error) {
     if (job.has_baseline()) failing_.OnBatch(now, scorer, job.kind(), job.origin().id, true);
@@ -225,7 +99,7 @@ void Scheduler::Decide(Time now) {
   };
   const Workload work{lanes_, paces_, jobs_, deadline_, shortest_, on_failure};
   retry_at_ = lanes_.batch_items() > 0 ? StartSharedCalls(now, work) : StartCalls(now, work);
-  Retire(now);
+  if (jobs_.AnyProgressed()) Retire(now);
 }
 
 // A call that seems hung may only be slow, so its job stays until it is due. The matcher hedges it.

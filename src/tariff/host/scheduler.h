@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "tariff/cost/probes.h"
@@ -90,6 +91,8 @@ class Scheduler {
  private:
   // Up to this many jobs, it solves and plans on every event.
   static constexpr size_t kLongQueue = 16;
+  // Plans leave this much before a deadline, for wake-ups and for costs that are not yet measured.
+  static constexpr float kSlackMs = 0.5F;
 
   // A job that has left the queue: refused, or else with its final answer or its error.
   struct Leaving {
@@ -139,12 +142,20 @@ class Scheduler {
   void OnPriorBorneOut(Time now, Probes::Figure prior);
   void ChargeProbes(Time now, Job& job);
 
+  // accounting.cc
+  struct Evidence;
   void Account(Time now, const MeteredLanes::Running& call, const CallResult& result);
+  // On lanes that can be interrupted, a call `stops`. The `first` call of a scorer may show its fixed part.
+  static void Weigh(const MeteredLanes::Part& part, const BatchResult& result, const Pace& pace, bool stops,
+                    bool first, Evidence& evidence);
+  void OnFailedPart(Time now, const MeteredLanes::Running& call, const MeteredLanes::Part& part,
+                    const BatchResult& result, bool overran);
   // If the call has taken the host past its hard limit, later ones allow for the same. Returns whether they
   // do.
-  bool NoteWorstCase(Time now, const MeteredLanes::Running& call, const CallResult& result);
+  bool NoteWorstCase(Time now, const MeteredLanes::Running& call, std::span<const BatchResult> result);
   // Notes what a job that has left has spent, and how much of that in vain.
   void Settle(Time now, Job& job);
+
   void OnRankerError(Time now, const absl::Status& error);
   void Decide(Time now);
   void Expire(Time now);

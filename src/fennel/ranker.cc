@@ -13,7 +13,8 @@ namespace fennel {
 namespace {
 
 tariff::Ranked Answer(const Candidates& candidates, std::span<const Key> scored) {
-  const std::vector<Key> best = Best(scored, kAnswerItems);
+  std::array<Key, kAnswerItems> room;
+  const std::span<const Key> best = Best(scored, room);
   tariff::Ranked ranked;
   ranked.items.resize(best.size());
   std::ranges::transform(best, ranked.items.begin(), Position);
@@ -22,6 +23,34 @@ tariff::Ranked Answer(const Candidates& candidates, std::span<const Key> scored)
   ranked.score = std::accumulate(best.begin(), best.end(), 0.F, add_score) / kAnswerItems;
   return ranked;
 }
+
+// Room for one ranking's keys. Each thread keeps what its rankings give back, since the allocator is slow at
+// this size.
+class KeyStore {
+ public:
+  KeyStore() = default;
+  KeyStore(const KeyStore&) = delete;
+  KeyStore& operator=(const KeyStore&) = delete;
+  ~KeyStore() {
+    if (!keys_.empty() && spare_.size() < kMostSpare) spare_.push_back(std::move(keys_));
+  }
+
+  // Its keys are stale, and those that it gave before are gone.
+  std::span<Key> Take(size_t count) {
+    if (keys_.empty() && !spare_.empty()) {
+      keys_ = std::move(spare_.back());
+      spare_.pop_back();
+    }
+    if (keys_.size() < count) keys_.resize(count);
+    return std::span(keys_).first(count);
+  }
+
+ private:
+  static constexpr size_t kMostSpare = 256;
+  static inline thread_local std::vector<std::vector<Key>> spare_;
+
+  std::vector<Key> keys_;
+};
 
 class ScoredRanking final : public Ranking {
  public:
@@ -36,9 +65,7 @@ class ScoredRanking final : public Ranking {
     scorers_[stage] = Identify(depth.stages[stage].scorer);
     const int items = std::min(tariff::MostItems(catalog(), depth, stage), kMaxCandidates);
     if (stage == 0) {
-      // Not zeroed, since most requests use few of them.
-      candidate_keys_ = std::make_unique_for_overwrite<Key[]>(items);  // NOLINT(*-avoid-c-arrays)
-      keys_[0] = {candidate_keys_.get(), static_cast<size_t>(items)};
+      keys_[0] = candidate_keys_.Take(items);
     } else {
       keys_[stage] = kept_[stage] = Best(Scored(depth, stage - 1), items);
     }
@@ -94,7 +121,7 @@ class ScoredRanking final : public Ranking {
   std::array<std::optional<ScorerId>, tariff::kMaxStages> scorers_;
   // The first stage's are in `candidate_keys_`, and the others' in `kept_`.
   std::array<std::span<Key>, tariff::kMaxStages> keys_;
-  std::unique_ptr<Key[]> candidate_keys_;  // NOLINT(*-avoid-c-arrays)
+  KeyStore candidate_keys_;
   std::array<std::vector<Key>, tariff::kMaxStages> kept_;
 };
 

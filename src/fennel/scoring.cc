@@ -1,6 +1,7 @@
 #include "fennel/scoring.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <limits>
@@ -8,12 +9,8 @@
 #include "absl/container/fixed_array.h"
 #include "tariff/economy/random.h"
 
-// One binary runs on every x86-64 and uses the widest vectors that it finds. The choice is made before
-// ThreadSanitizer has started, which it does not survive.
-#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
-#define FENNEL_VECTORISED [[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]]
-#else
-#define FENNEL_VECTORISED
+#if defined(__x86_64__)
+#include <immintrin.h>
 #endif
 
 namespace fennel {
@@ -49,11 +46,12 @@ constexpr std::array<int32_t, kScorerCount> kSigma = {20, 11, 6, 2};
   return score * kMaxCandidates + (kMaxCandidates - 1 - position);
 }
 
-FENNEL_VECTORISED void ScoreFrom(Terms terms, int scorer, int32_t sigma, int first, Key* keys, int count) {
+[[gnu::always_inline]] inline void ScoreFrom(Terms terms, int scorer, int32_t sigma, int first, Key* keys,
+                                             int count) {
   for (int i = 0; i < count; ++i) keys[i] = Score(terms, scorer, sigma, first + i);
 }
 
-FENNEL_VECTORISED void ScoreAgain(Terms terms, int scorer, int32_t sigma, Key* keys, int count) {
+[[gnu::always_inline]] inline void ScoreAgain(Terms terms, int scorer, int32_t sigma, Key* keys, int count) {
   for (int i = 0; i < count; ++i) keys[i] = Score(terms, scorer, sigma, ~keys[i] & (kMaxCandidates - 1));
 }
 
@@ -65,7 +63,7 @@ FENNEL_VECTORISED void ScoreAgain(Terms terms, int scorer, int32_t sigma, Key* k
 
 // A bar that at least `least` keys and at most `most` are above. Counting has no branch to mispredict,
 // which makes bisection several times faster than a quickselect.
-FENNEL_VECTORISED Key FindBar(const Key* keys, int count, int least, int most) {
+[[gnu::always_inline]] inline Key FindBar(const Key* keys, int count, int least, int most) {
   Key low = std::numeric_limits<Key>::max();
   Key high = std::numeric_limits<Key>::min();
   for (int i = 0; i < count; ++i) {
@@ -86,9 +84,125 @@ FENNEL_VECTORISED Key FindBar(const Key* keys, int count, int least, int most) {
   return low;
 }
 
-// Puts each key at the index that says how many are greater. `padded` is a multiple of the vector width.
-FENNEL_VECTORISED void SortByCounting(const Key* keys, int count, int padded, Key* sorted) {
-  for (int i = 0; i < count; ++i) sorted[CountAbove(keys, padded & ~15, keys[i])] = keys[i];
+// Keys are handled this many at a time, as the widest vectors do.
+constexpr int kBlock = 16;
+using Block = std::array<Key, kBlock>;
+
+constexpr int Padded(int count) { return (count + kBlock - 1) & -kBlock; }
+
+// How many of the keys are greater than each of the `block`'s.
+[[gnu::always_inline]] inline Block RanksOf(const Key* block, const Key* keys, int count) {
+  Block ranks{};
+  for (int i = 0; i < count; ++i) {
+#pragma omp simd
+    for (int column = 0; column < kBlock; ++column) ranks[column] += keys[i] > block[column] ? 1 : 0;
+  }
+  return ranks;
+}
+
+// In one pass, a bar that at least `least` keys are above, and seldom many more. The keys are read as rows of
+// two blocks, and the bar is just under the best of each of the `least` best columns.
+[[gnu::always_inline]] inline Key BarOfColumns(const Key* keys, int count, int least) {
+  std::array<Key, 2 * kBlock> tops;
+  constexpr int kRow = tops.size();
+  std::copy_n(keys, kRow, tops.begin());
+  for (int row = kRow; row + kRow <= count; row += kRow) {
+#pragma omp simd
+    for (int column = 0; column < kRow; ++column) tops[column] = std::max(tops[column], keys[row + column]);
+  }
+  Key bar = std::numeric_limits<Key>::max();
+  for (int first = 0; first < kRow; first += kBlock) {
+    const Block ranks = RanksOf(&tops[first], tops.data(), kRow);
+    for (int column = 0; column < kBlock; ++column)
+      bar = std::min(bar, ranks[column] < least ? tops[first + column] : std::numeric_limits<Key>::max());
+  }
+  return bar - 1;
+}
+
+// Copies the keys that are above the bar, and returns how many. `kept` has room for a block more.
+[[gnu::always_inline]] inline int KeepAbove(const Key* keys, int count, Key bar, Key* kept) {
+  int found = 0;
+  for (int i = 0; i < count; ++i) {
+    kept[found] = keys[i];
+    found += keys[i] > bar ? 1 : 0;
+  }
+  return found;
+}
+
+// Fills `best` with the greatest keys, greatest first. There are at least as many.
+template <auto kKeepAbove>
+[[gnu::always_inline]] inline void Select(std::span<const Key> keys, std::span<Key> best) {
+  const int size = static_cast<int>(keys.size());
+  const int count = static_cast<int>(best.size());
+  // Finding exactly `count` would take many more passes than sorting a few extra does.
+  const int most = std::max(Padded(count + 4), 2 * kBlock);
+  Key bar = 0;
+  const bool by_columns = count <= kBlock && size >= 2 * kBlock;
+  if (by_columns) bar = BarOfColumns(keys.data(), size, count);
+  if (!by_columns || CountAbove(keys.data(), size, bar) > most) bar = FindBar(keys.data(), size, count, most);
+  absl::FixedArray<Key, 512> scratch(2 * (most + kBlock));
+  Key* const kept = scratch.data();
+  Key* const sorted = kept + most + kBlock;
+  const int found = kKeepAbove(keys.data(), size, bar, kept);
+  std::fill_n(kept + found, kBlock, bar);
+  // Each key goes to the index that says how many are greater. The padding all goes past the last.
+  for (int first = 0; first < found; first += kBlock) {
+    const Block ranks = RanksOf(kept + first, kept, found);
+    for (int column = 0; column < kBlock; ++column) sorted[ranks[column]] = kept[first + column];
+  }
+  std::copy_n(sorted, count, best.begin());
+}
+
+// The loops above, built for one instruction set.
+struct Kernels {
+  void (*score_from)(Terms terms, int scorer, int32_t sigma, int first, Key* keys, int count);
+  void (*score_again)(Terms terms, int scorer, int32_t sigma, Key* keys, int count);
+  void (*select)(std::span<const Key> keys, std::span<Key> best);
+};
+
+#define FENNEL_KERNELS(name, attributes, keep_above)                                                    \
+  attributes void name##From(Terms terms, int scorer, int32_t sigma, int first, Key* keys, int count) { \
+    ScoreFrom(terms, scorer, sigma, first, keys, count);                                                \
+  }                                                                                                     \
+  attributes void name##Again(Terms terms, int scorer, int32_t sigma, Key* keys, int count) {           \
+    ScoreAgain(terms, scorer, sigma, keys, count);                                                      \
+  }                                                                                                     \
+  attributes void name##Select(std::span<const Key> keys, std::span<Key> best) {                        \
+    Select<keep_above>(keys, best);                                                                     \
+  }                                                                                                     \
+  constexpr Kernels k##name { name##From, name##Again, name##Select }
+
+FENNEL_KERNELS(Plain, , KeepAbove);
+
+#if defined(__x86_64__)
+[[gnu::target("avx512f,popcnt")]] int CompressAbove(const Key* keys, int count, Key bar, Key* kept) {
+  int found = 0;
+  for (int first = 0; first < count; first += kBlock) {
+    const auto present = static_cast<__mmask16>((1 << std::min(count - first, kBlock)) - 1);
+    const __m512i block = _mm512_maskz_loadu_epi32(present, keys + first);
+    const __mmask16 above = _mm512_mask_cmpgt_epi32_mask(present, block, _mm512_set1_epi32(bar));
+    _mm512_storeu_si512(kept + found, _mm512_maskz_compress_epi32(above, block));
+    found += __builtin_popcount(above);
+  }
+  return found;
+}
+
+FENNEL_KERNELS(Avx2, [[gnu::target("avx2")]], KeepAbove);
+FENNEL_KERNELS(Avx512, [[gnu::target("avx512f,avx512dq,avx512vl,avx512bw")]], CompressAbove);
+#endif
+
+// One binary runs on every processor, and uses the widest vectors that it finds.
+const Kernels& Widest() {
+#if defined(__x86_64__)
+  static const Kernels& widest = __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl") &&
+                                         __builtin_cpu_supports("avx512bw")
+                                     ? kAvx512
+                                 : __builtin_cpu_supports("avx2") ? kAvx2
+                                                                  : kPlain;
+  return widest;
+#else
+  return kPlain;
+#endif
 }
 
 }  // namespace
@@ -97,11 +211,11 @@ Candidates::Candidates(uint64_t request_id, const Features& features)
     : terms_{Random::Mix(request_id), 255 - features.breadth, features.ambiguity + 16} {}
 
 void Candidates::ScoreRange(ScorerId scorer, int first, std::span<Key> keys) const {
-  ScoreFrom(terms_, scorer, kSigma[scorer], first, keys.data(), static_cast<int>(keys.size()));
+  Widest().score_from(terms_, scorer, kSigma[scorer], first, keys.data(), static_cast<int>(keys.size()));
 }
 
 void Candidates::Rescore(ScorerId scorer, std::span<Key> keys) const {
-  ScoreAgain(terms_, scorer, kSigma[scorer], keys.data(), static_cast<int>(keys.size()));
+  Widest().score_again(terms_, scorer, kSigma[scorer], keys.data(), static_cast<int>(keys.size()));
 }
 
 double RankWeight(size_t rank) {
@@ -127,24 +241,16 @@ double Candidates::Quality(std::span<const Key> answer) const {
   return quality;
 }
 
+std::span<Key> Best(std::span<const Key> keys, std::span<Key> best) {
+  best = best.first(std::min(best.size(), keys.size()));
+  if (!best.empty()) Widest().select(keys, best);
+  return best;
+}
+
 std::vector<Key> Best(std::span<const Key> keys, int count) {
-  const int size = static_cast<int>(keys.size());
-  count = std::min(count, size);
-  if (count <= 0) return {};
-  // Finding exactly `count` would take many more passes than sorting a few extra does.
-  const int padded = (count + 4 + 15) & ~15;
-  const Key bar = FindBar(keys.data(), size, count, padded);
-  absl::FixedArray<Key, 256> kept(padded + 1);
-  int found = 0;
-  for (const Key key : keys) {
-    kept[found] = key;
-    found += key > bar ? 1 : 0;
-  }
-  std::fill(kept.begin() + found, kept.end(), bar);
-  std::vector<Key> sorted(found);
-  SortByCounting(kept.data(), found, padded, sorted.data());
-  sorted.resize(count);
-  return sorted;
+  std::vector<Key> best(std::clamp<ptrdiff_t>(count, 0, std::ssize(keys)));
+  Best(keys, best);
+  return best;
 }
 
 }  // namespace fennel

@@ -45,5 +45,7 @@ double RankWeight(size_t rank);
 
 // The `count` greatest keys, greatest first; all of them if there are fewer.
 std::vector<Key> Best(std::span<const Key> keys, int count);
+// Puts as many of them into `best` as it holds, and returns that part of it.
+std::span<Key> Best(std::span<const Key> keys, std::span<Key> best);
 
 }  // namespace fennel

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 
 #include "fennel/ranker.h"
 
@@ -22,6 +23,7 @@ class TimedRanker final : public tariff::Ranker {
  private:
   fennel::Ranker ranker_;
   std::chrono::nanoseconds spent_{};
+  uint64_t rankings_ = 0;
 };
 
 }  // namespace fennel

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <cstring>
 #include <limits>
 
 #include "absl/container/fixed_array.h"
@@ -55,14 +56,36 @@ constexpr std::array<int32_t, kScorerCount> kSigma = {20, 11, 6, 2};
   for (int i = 0; i < count; ++i) keys[i] = Score(terms, scorer, sigma, ~keys[i] & (kMaxCandidates - 1));
 }
 
+// The widest vectors hold this many keys.
+constexpr int kBlock = 16;
+
+// Compilers vectorise the loops below badly by themselves, so they name their `Vector` of keys.
+using Keys4 = Key __attribute__((vector_size(4 * sizeof(Key))));
+using Keys8 = Key __attribute__((vector_size(8 * sizeof(Key))));
+using Keys16 = Key __attribute__((vector_size(kBlock * sizeof(Key))));
+
+template <class Vector>
 [[gnu::always_inline]] inline int CountAbove(const Key* keys, int count, Key bar) {
-  int above = 0;
-  for (int i = 0; i < count; ++i) above += keys[i] > bar ? 1 : 0;
+  constexpr int kWidth = sizeof(Vector) / sizeof(Key);
+  Vector sums{};
+  int done = 0;
+  for (Vector some; done + kWidth <= count; done += kWidth) {
+    std::memcpy(&some, keys + done, sizeof some);
+    sums -= some > bar;
+  }
+  std::array<Keys4, kWidth / 4> parts;
+  std::memcpy(parts.data(), &sums, sizeof sums);
+  Keys4 sum{};
+#pragma GCC unroll 4
+  for (const Keys4 part : parts) sum += part;
+  int above = sum[0] + sum[1] + sum[2] + sum[3];
+  for (; done < count; ++done) above += keys[done] > bar ? 1 : 0;
   return above;
 }
 
 // A bar that at least `least` keys and at most `most` are above. Counting has no branch to mispredict,
 // which makes bisection several times faster than a quickselect.
+template <class Vector>
 [[gnu::always_inline]] inline Key FindBar(const Key* keys, int count, int least, int most) {
   Key low = std::numeric_limits<Key>::max();
   Key high = std::numeric_limits<Key>::min();
@@ -73,7 +96,7 @@ constexpr std::array<int32_t, kScorerCount> kSigma = {20, 11, 6, 2};
   --low;
   for (int above_low = count; above_low > most;) {
     const Key middle = static_cast<Key>((int64_t{low} + high) / 2);
-    const int above = CountAbove(keys, count, middle);
+    const int above = CountAbove<Vector>(keys, count, middle);
     if (above < least) {
       high = middle;
     } else {
@@ -84,37 +107,49 @@ constexpr std::array<int32_t, kScorerCount> kSigma = {20, 11, 6, 2};
   return low;
 }
 
-// Keys are handled this many at a time, as the widest vectors do.
-constexpr int kBlock = 16;
-using Block = std::array<Key, kBlock>;
-
-constexpr int Padded(int count) { return (count + kBlock - 1) & -kBlock; }
-
-// How many of the keys are greater than each of the `block`'s.
-[[gnu::always_inline]] inline Block RanksOf(const Key* block, const Key* keys, int count) {
-  Block ranks{};
-  for (int i = 0; i < count; ++i) {
-#pragma omp simd
-    for (int column = 0; column < kBlock; ++column) ranks[column] += keys[i] > block[column] ? 1 : 0;
+// How many of the keys are greater than each of them. Both lists have room to the end of their last row.
+constexpr int kRow = 2 * kBlock;
+template <class Vector>
+[[gnu::always_inline]] inline void Rank(const Key* keys, int count, Key* ranks) {
+  constexpr int kWidth = sizeof(Vector) / sizeof(Key);
+  for (int first = 0; first < count; first += 2 * kWidth) {
+    Vector left;
+    Vector right;
+    std::memcpy(&left, keys + first, sizeof left);
+    std::memcpy(&right, keys + first + kWidth, sizeof right);
+    Vector above_left{};
+    Vector above_right{};
+    for (int i = 0; i < count; ++i) {
+      above_left -= left < keys[i];
+      above_right -= right < keys[i];
+    }
+    std::memcpy(ranks + first, &above_left, sizeof left);
+    std::memcpy(ranks + first + kWidth, &above_right, sizeof right);
   }
-  return ranks;
 }
 
-// In one pass, a bar that at least `least` keys are above, and seldom many more. The keys are read as rows of
-// two blocks, and the bar is just under the best of each of the `least` best columns.
+// In one pass, a bar that at least `least` keys are above, and seldom many more. The keys are read in rows,
+// and the bar is just under the best of each of the `least` best columns.
+template <class Vector>
 [[gnu::always_inline]] inline Key BarOfColumns(const Key* keys, int count, int least) {
-  std::array<Key, 2 * kBlock> tops;
-  constexpr int kRow = tops.size();
-  std::copy_n(keys, kRow, tops.begin());
-  for (int row = kRow; row + kRow <= count; row += kRow) {
-#pragma omp simd
-    for (int column = 0; column < kRow; ++column) tops[column] = std::max(tops[column], keys[row + column]);
+  std::array<Key, kRow> tops;
+  for (size_t first = 0; first < kRow; first += sizeof(Vector) / sizeof(Key)) {
+    Vector top;
+    std::memcpy(&top, keys + first, sizeof top);
+    for (int row = kRow; row + kRow <= count; row += kRow) {
+      Vector some;
+      std::memcpy(&some, keys + row + first, sizeof some);
+      top = some > top ? some : top;
+    }
+    std::memcpy(&tops[first], &top, sizeof top);
   }
+  std::array<Key, kRow> ranks;
+  Rank<Vector>(tops.data(), kRow, ranks.data());
   Key bar = std::numeric_limits<Key>::max();
-  for (int first = 0; first < kRow; first += kBlock) {
-    const Block ranks = RanksOf(&tops[first], tops.data(), kRow);
-    for (int column = 0; column < kBlock; ++column)
-      bar = std::min(bar, ranks[column] < least ? tops[first + column] : std::numeric_limits<Key>::max());
+  for (int column = 0; column < kRow; ++column) {
+    const Key top = tops[column];
+    const Key counted = ranks[column] < least ? top : std::numeric_limits<Key>::max();
+    bar = counted < bar ? counted : bar;
   }
   return bar - 1;
 }
@@ -130,26 +165,25 @@ constexpr int Padded(int count) { return (count + kBlock - 1) & -kBlock; }
 }
 
 // Fills `best` with the greatest keys, greatest first. There are at least as many.
-template <auto kKeepAbove>
+template <class Vector, auto kKeepAbove>
 [[gnu::always_inline]] inline void Select(std::span<const Key> keys, std::span<Key> best) {
   const int size = static_cast<int>(keys.size());
   const int count = static_cast<int>(best.size());
   // Finding exactly `count` would take many more passes than sorting a few extra does.
-  const int most = std::max(Padded(count + 4), 2 * kBlock);
-  Key bar = 0;
-  const bool by_columns = count <= kBlock && size >= 2 * kBlock;
-  if (by_columns) bar = BarOfColumns(keys.data(), size, count);
-  if (!by_columns || CountAbove(keys.data(), size, bar) > most) bar = FindBar(keys.data(), size, count, most);
-  absl::FixedArray<Key, 512> scratch(2 * (most + kBlock));
-  Key* const kept = scratch.data();
-  Key* const sorted = kept + most + kBlock;
+  const int most = (count + kBlock + kRow - 1) & -kRow;
+  const bool by_columns = count <= kBlock && size >= kRow;
+  Key bar = by_columns ? BarOfColumns<Vector>(keys.data(), size, count) : 0;
+  if (!by_columns || CountAbove<Vector>(keys.data(), size, bar) > most)
+    bar = FindBar<Vector>(keys.data(), size, count, most);
+  absl::FixedArray<Key, 512> scratch(3 * most + kRow);
+  Key* const ranks = scratch.data();
+  Key* const sorted = ranks + most;
+  Key* const kept = sorted + most;
   const int found = kKeepAbove(keys.data(), size, bar, kept);
-  std::fill_n(kept + found, kBlock, bar);
-  // Each key goes to the index that says how many are greater. The padding all goes past the last.
-  for (int first = 0; first < found; first += kBlock) {
-    const Block ranks = RanksOf(kept + first, kept, found);
-    for (int column = 0; column < kBlock; ++column) sorted[ranks[column]] = kept[first + column];
-  }
+  std::fill_n(kept + found, kRow, bar);
+  // Each key goes to the index that says how many are greater.
+  Rank<Vector>(kept, found, ranks);
+  for (int i = 0; i < found; ++i) sorted[ranks[i]] = kept[i];
   std::copy_n(sorted, count, best.begin());
 }
 
@@ -160,7 +194,7 @@ struct Kernels {
   void (*select)(std::span<const Key> keys, std::span<Key> best);
 };
 
-#define FENNEL_KERNELS(name, attributes, keep_above)                                                    \
+#define FENNEL_KERNELS(name, attributes, Vector, keep_above)                                            \
   attributes void name##From(Terms terms, int scorer, int32_t sigma, int first, Key* keys, int count) { \
     ScoreFrom(terms, scorer, sigma, first, keys, count);                                                \
   }                                                                                                     \
@@ -168,11 +202,11 @@ struct Kernels {
     ScoreAgain(terms, scorer, sigma, keys, count);                                                      \
   }                                                                                                     \
   attributes void name##Select(std::span<const Key> keys, std::span<Key> best) {                        \
-    Select<keep_above>(keys, best);                                                                     \
+    Select<Vector, keep_above>(keys, best);                                                             \
   }                                                                                                     \
   constexpr Kernels k##name { name##From, name##Again, name##Select }
 
-FENNEL_KERNELS(Plain, , KeepAbove);
+FENNEL_KERNELS(Plain, , Keys4, KeepAbove);
 
 #if defined(__x86_64__)
 [[gnu::target("avx512f,popcnt")]] int CompressAbove(const Key* keys, int count, Key bar, Key* kept) {
@@ -187,8 +221,8 @@ FENNEL_KERNELS(Plain, , KeepAbove);
   return found;
 }
 
-FENNEL_KERNELS(Avx2, [[gnu::target("avx2")]], KeepAbove);
-FENNEL_KERNELS(Avx512, [[gnu::target("avx512f,avx512dq,avx512vl,avx512bw")]], CompressAbove);
+FENNEL_KERNELS(Avx2, [[gnu::target("avx2")]], Keys8, KeepAbove);
+FENNEL_KERNELS(Avx512, [[gnu::target("avx512f,avx512dq,avx512vl,avx512bw")]], Keys16, CompressAbove);
 #endif
 
 // One binary runs on every processor, and uses the widest vectors that it finds.

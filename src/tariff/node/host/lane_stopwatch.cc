@@ -10,6 +10,9 @@
 namespace tariff {
 namespace {
 
+// The two clocks are read one after the other.
+constexpr Duration kReadingError{2};
+
 // How often the calling thread has waited for anything but a processor.
 int64_t TimesBlocked() {
   rusage usage{};
@@ -31,7 +34,8 @@ LaneStopwatch::LaneStopwatch(PauseClock& pauses)
 Duration LaneStopwatch::Read(Duration limit) const {
   const Duration cpu = std::max(std::chrono::round<Duration>(ThreadCpuTime() - cpu_), Duration(1));
   const Duration wall = Now() - started_;
-  if (TimesBlocked() == blocked_) return std::min(wall, cpu);
+  // A thread that had the processor throughout need not ask why it lost it.
+  if (wall - cpu <= kReadingError || TimesBlocked() == blocked_) return std::min(wall, cpu);
   return std::min(wall, std::max({cpu, limit, wall - pauses_.Paused()}));
 }
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <system_error>
+#include <utility>
 
 #include "tariff/net/loop.h"
 
@@ -11,45 +12,68 @@ namespace tariff {
 namespace {
 
 constexpr Duration kTick = std::chrono::milliseconds(10);
+// Starting and stopping the timer this often costs about as much as one tick does.
+constexpr int kManyWatches = 4;
 
 }  // namespace
 
 PauseClock::Watching::Watching(PauseClock& clock) : clock_(clock) {
-  {
-    const std::lock_guard lock(clock.mutex_);
-    if (clock.watchers_++ == 0) {
-      clock.seen_at_ = Now();
-      clock.SetTimer(kTick);
-    }
+  const std::lock_guard lock(clock.mutex_);
+  const Time now = Now();
+  ++clock.watchers_;
+  if (now - clock.counted_from_ > kTick) {
+    clock.counted_from_ = now;
+    clock.watches_ = 0;
   }
-  before_ = clock.Read();
+  ++clock.watches_;
+  if (!std::exchange(clock.ticking_, true)) {
+    clock.seen_at_ = now;
+    clock.SetTimer(kTick);
+  }
+  before_ = clock.Note(now);
 }
 
 PauseClock::Watching::~Watching() {
   const std::lock_guard lock(clock_.mutex_);
-  if (--clock_.watchers_ == 0) clock_.SetTimer({});
+  --clock_.watchers_;
+  if (clock_.watches_ < kManyWatches) clock_.StopIfUnwatched();
 }
 
 PauseClock::PauseClock() : timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
   if (!timer_) throw std::system_error(errno, std::generic_category(), "timerfd_create");
   thread_ = std::thread([this] {
     for (uint64_t ticks = 0; !closed_;) {
-      if (read(timer_.get(), &ticks, sizeof ticks) > 0) Read();
+      if (read(timer_.get(), &ticks, sizeof ticks) <= 0) continue;
+      const std::lock_guard lock(mutex_);
+      Note(Now());
+      StopIfUnwatched();
     }
   });
 }
 
 PauseClock::~PauseClock() {
-  closed_ = true;
-  SetTimer(FromMillis(1));
+  {
+    const std::lock_guard lock(mutex_);
+    closed_ = true;
+    // So the thread does not stop the timer that is to wake it.
+    ticking_ = false;
+    SetTimer(FromMillis(1));
+  }
   thread_.join();
 }
 
 Duration PauseClock::Read() {
   const std::lock_guard lock(mutex_);
-  const Time now = Now();
+  return Note(Now());
+}
+
+Duration PauseClock::Note(Time now) {
   if (const Duration gap = now - std::exchange(seen_at_, now); gap > 2 * kTick) paused_ += gap;
   return paused_;
+}
+
+void PauseClock::StopIfUnwatched() {
+  if (watchers_ == 0 && std::exchange(ticking_, false)) SetTimer({});
 }
 
 void PauseClock::SetTimer(Duration period) const {

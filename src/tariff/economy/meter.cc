@@ -100,6 +100,8 @@ void WindowMeter::FindBends() {
 }
 
 void WindowMeter::Record(Time start, Duration took, Duration later) {
+  if (!runs_.empty() && start + later < std::max(runs_.back().end, overlap_until_))
+    overlap_until_ = std::max({overlap_until_, runs_.back().end, start + later + took});
   runs_.push_back({start + later, start + later + took, runs_.empty() ? took : runs_.back().total + took});
   spent_ += took;
   // A raise may have come during the run.
@@ -157,7 +159,7 @@ Time WindowMeter::AccruesUntil(Time end, double accrued, double least) const {
 }
 
 template <class Visit>
-void WindowMeter::Walk(Time now, double limit, Visit visit) {
+void WindowMeter::Walk(Time now, double limit, Visit visit, Time skip_to) {
   Forget(now);
   auto run = runs_.begin();
   Corner last;
@@ -179,7 +181,7 @@ void WindowMeter::Walk(Time now, double limit, Visit visit) {
     if (const auto bend = std::ranges::upper_bound(bends_, end, {}, &Bend::at); bend != bends_.end())
       next = std::min(next, bend->at);
     // No later window holds more than this one, so only one that accrues less can have less room.
-    end = std::max(next, AccruesUntil(end, accrued, (enough + inside) / limit));
+    end = std::max({next, skip_to, AccruesUntil(end, accrued, (enough + inside) / limit)});
   }
 }
 
@@ -218,6 +220,13 @@ Time WindowMeter::FindWhenFits(Time now, double limit, Duration length) {
   return fits;
 }
 
+Time WindowMeter::LastSteadyCorner(Time now, Time end) const {
+  const bool steady = steps_.size() == 1 && now >= sure_from_ && overlap_until_ < now - kCounted;
+  if (!steady) return kLongAgo;
+  const auto run = std::ranges::upper_bound(runs_, end - kCounted, {}, &Run::end);
+  return run == runs_.begin() ? kLongAgo : std::prev(run)->end + kCounted;
+}
+
 Duration WindowMeter::Available(Time now, double limit, Duration span) {
   // Whatever is spent leaves a window later, and can be spent again.
   const int64_t windows = std::max<int64_t>(0, (span - Duration(1)) / kCounted);
@@ -225,15 +234,19 @@ Duration WindowMeter::Available(Time now, double limit, Duration span) {
   const double again = static_cast<double>(windows) * std::min(1.0, limit * allowance()) * Micros(kWindow);
   const auto in = [&](double us) { return std::min(us, pace() * (us + Micros(kLongestLead))); };
   double most = std::min(rest, limit * allowance() * Micros(kWindow));
+  // Where the clock bounds the remainder, no window that ends within the span is tighter than the last.
+  Forget(now);
+  const Time skip_to = in(rest) == rest ? LastSteadyCorner(now, now + RoundDown(rest)) : kLongAgo;
   // Each window bounds what is spent until it ends, and the clock or the pace bounds the remainder.
-  Walk(now, limit, [&](const Corner& last, const Corner& corner) {
+  const auto visit = [&](const Corner& last, const Corner& corner) {
     if (last.after < rest && rest < corner.after) {
       most = std::min(most,
                       std::lerp(last.room, corner.room, (rest - last.after) / (corner.after - last.after)));
     }
     most = std::min(most, std::max(0.0, corner.room) + in(std::max(0.0, rest - corner.after)));
     return most > 0 ? most : -HUGE_VAL;
-  });
+  };
+  Walk(now, limit, visit, skip_to);
   return RoundDown(std::min(std::max(most, 0.0) + again, LeadLeft(now) + pace() * Micros(span)));
 }
 

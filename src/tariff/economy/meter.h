@@ -113,9 +113,12 @@ class WindowMeter {
   // `accrued`.
   Time AccruesUntil(Time end, double accrued, double least) const;
   // Room is linear between corners. Visits them in order, each with the one before it. `visit` returns the
-  // room that is enough for it, and corners that are sure to have as much are skipped.
+  // room that is enough for it, and corners that are sure to have as much are skipped, as are those between
+  // the first and `skip_to`.
   template <class Visit>
-  void Walk(Time now, double limit, Visit visit);
+  void Walk(Time now, double limit, Visit visit, Time skip_to = kLongAgo);
+  // The last corner up to `end`, if room grows no faster than the clock runs until then.
+  Time LastSteadyCorner(Time now, Time end) const;
   double pace() const { return kWindowLimit * allowance(); }
   // In microseconds of lane time: how much further the lane may run ahead of its pace.
   double LeadLeft(Time now) const {
@@ -130,6 +133,8 @@ class WindowMeter {
   std::vector<Bend> bends_;
   std::deque<Run> runs_;
   Duration spent_{};
+  // No runs overlap after this.
+  Time overlap_until_ = kLongAgo;
   Time tidy_at_ = kLongAgo;
   // These four follow from `steps_`: the last allowance; in microseconds, the least that a window accrues and
   // the room that is kept for rounding; and the end of the first window that the steps cover.

@@ -51,6 +51,38 @@ TEST(WindowMeter, NoWindowPassesTheLoosestAllowanceThatItTouches) {
   }
 }
 
+TEST(WindowMeter, SureRoomIsNeverMoreThanIsAvailableAndIsUsuallyEnoughForARun) {
+  int enough = 0;
+  int asked = 0;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    Random random(seed);
+    WindowMeter meter;
+    for (Time now{}; now < Time(FromSeconds(8)); ++asked) {
+      if (now == Time{} || random.Uniform() < 0.001) meter.SetAllowance(now, random.Uniform());
+      const Duration sure = meter.SureRoom(now, kWindowLimit);
+      const Duration span = FromMillis(1500 * random.Uniform());
+      ASSERT_GE(meter.Available(now, kWindowLimit, span), std::min({sure, span, kWindow})) << "seed " << seed;
+      ASSERT_GE(meter.Longest(now, kWindowLimit, kWindow * 2), sure) << "seed " << seed;
+      const Duration run = FromMillis(4 * meter.allowance() * random.Uniform());
+      enough += run <= sure ? 1 : 0;
+      meter.Record(now, meter.Longest(now, kWindowLimit, run));
+      now += FromMillis(4);
+    }
+  }
+  EXPECT_GT(enough, asked / 2);
+}
+
+TEST(WindowMeter, AFullLaneCouldSpendWhatLeavesItsWindowAndTellsThatFromAFewWindows) {
+  WindowMeter meter;
+  meter.SetAllowance({}, 0.5);
+  Time now{};
+  for (; now < Time(FromSeconds(3)); now += Duration(100)) meter.Record(now, Duration(52));
+  const int64_t before = meter.examined();
+  // The window holds 520.52 ms of its 523, and 52% of 40 ms leaves it.
+  EXPECT_NEAR(Millis(meter.Available(now, kWindowLimit, FromMillis(40))), 2.48 + 20.8, 0.01);
+  EXPECT_LE(meter.examined() - before, 5);
+}
+
 // A greedy lane that sometimes rests. Its matchers hear from it only while it is fed.
 struct Lane {
   WindowMeter meter;

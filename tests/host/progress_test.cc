@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <limits>
 #include <map>
 #include <vector>
 
@@ -59,6 +60,52 @@ TEST(Progress, LanesThatStopEarlyLeaveEveryItemScoredExactlyOnce) {
       running.erase(done);
     }
     EXPECT_EQ(scored.size(), 357);
+  }
+}
+
+// Few kinds of stage, so that depths share their beginnings.
+Catalog DrawCatalog(Random& random) {
+  wire::Policy::Product product;
+  for (const char* name : {"a", "b", "c"}) product.add_scorers()->set_name(name);
+  for (uint64_t depths = 2 + random.Next() % (kMaxDepths - 1); depths > 0; --depths) {
+    auto& depth = *product.add_depths();
+    for (uint64_t stages = 1 + random.Next() % 4; stages > 0; --stages) {
+      auto& stage = *depth.add_stages();
+      stage.set_scorer(product.scorers(static_cast<int>(random.Next() % 3)).name());
+      stage.set_items(20 << random.Next() % 3);
+    }
+  }
+  return Catalog(product);
+}
+
+TEST(Progress, CostsAllDepthsAtOnceAsItCostsEachAlone) {
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    Random random(seed);
+    const Catalog catalog = DrawCatalog(random);
+    Progress::Costs costs{
+        .item = {{{0.1F}, {0.7F}, {1.3F}}}, .call = {{{0.3F}, {2}, {0}}}, .full_call = {{{1}, {3}, {5}}}};
+    costs.batch_items = seed % 3 == 0 ? 16 : 0;
+    Progress progress;
+    if (seed % 5 == 0) progress.SetListwise(1);
+    if (seed % 4 == 0) progress.SplitAt(20);
+    for (int call = 0; call < 12; ++call) {
+      Progress::DepthCosts all{};
+      progress.RemainingOfAll(catalog, costs, all);
+      std::vector<const Depth*> in_reach;
+      for (int index = 0; const Depth& depth : catalog.depths()) {
+        const std::optional<Compute> alone = progress.Remaining(depth, costs);
+        ASSERT_EQ(all[index++], alone ? alone->amount : std::numeric_limits<float>::infinity())
+            << "seed " << seed;
+        if (alone > Compute{}) in_reach.push_back(&depth);
+      }
+      if (in_reach.empty()) break;
+      const Depth& aim = *in_reach[random.Next() % in_reach.size()];
+      const std::optional<Progress::Claim> claim = progress.Next(aim);
+      if (!claim) continue;
+      progress.Take(aim, *claim);
+      progress.Return(claim->items, claim->items.size() / (random.Next() % 4 == 0 ? 2 : 1));
+      if (random.Next() % 3 == 0) progress.Commit();
+    }
   }
 }
 

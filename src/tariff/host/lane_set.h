@@ -20,9 +20,6 @@ class LaneSet {
     Flip(lane);
     --size_;
   }
-  bool Has(int lane) const {
-    return ((words_[static_cast<unsigned>(lane) / kBits] >> (lane & (kBits - 1))) & 1) != 0;
-  }
   int size() const { return size_; }
   bool empty() const { return size_ == 0; }
 

@@ -15,6 +15,7 @@ struct Flags {
   std::string region;
   double amount = 0;
   bool in_lanes = false;
+  bool in_kw = false;
   std::optional<absl::Time> from;
   std::optional<absl::Time> until;
   std::optional<absl::Duration> length;
@@ -33,9 +34,13 @@ CLI::Option* AddTime(CLI::App& command, const std::string& flag, std::optional<a
 void AddSet(CLI::App& family, const std::shared_ptr<Flags>& flags) {
   CLI::App& set = *family.add_subcommand("set", "Add a cap, or replace the one of that name");
   set.add_option("name", flags->name, "Its name")->required()->check(NameText());
-  set.add_option("share", flags->amount, "Of the lane time of all its hosts: above 0 and at most 1")
+  set.add_option("share", flags->amount, "Of what all its hosts could spend: above 0 and at most 1")
       ->required();
-  set.add_flag("--lanes", flags->in_lanes, "The number is not a share, but how many lanes may be kept busy");
+  CLI::Option* lanes = set.add_flag("--lanes", flags->in_lanes,
+                                    "The number is not a share, but how many lanes may be kept busy");
+  set.add_flag("--kw", flags->in_kw,
+               "Or how many kilowatts busy lanes may draw; the classes must state `watts`")
+      ->excludes(lanes);
   set.add_option("--region", flags->region, "Cap this region, and not the fleet")->check(NameText());
   AddTime(set, "--from", flags->from, "When it begins; by default now");
   CLI::Option* until = AddTime(set, "--until", flags->until, "When it ends; by default never");
@@ -53,6 +58,7 @@ void AddSet(CLI::App& family, const std::shared_ptr<Flags>& flags) {
     cap.set_name(flags->name);
     cap.set_region(flags->region);
     flags->in_lanes ? cap.set_lanes(flags->amount) : cap.set_share(flags->amount);
+    if (flags->in_kw) cap.set_kw(flags->amount);
     if (flags->length)
       request.set_cap_seconds(absl::ToInt64Seconds(absl::Ceil(*flags->length, absl::Seconds(1))));
     if (flags->from) cap.set_start(absl::ToUnixSeconds(*flags->from));

@@ -89,6 +89,9 @@ absl::StatusOr<std::string> Foresee(const Operator& fleet, wire::ChangeRequest& 
   for (const wire::ChangeRequest::Elapse due = DuePowerCaps(request.time(), request.apply().policy());
        const std::string& cap : due.ended_caps())
     absl::StrAppend(&warnings, "tariff: warning: the cap ", cap, " has ended, and is left out\n");
+  if (const std::string warning = PowerCapWarning(*proposal->policy);
+      request.has_set_cap() && !warning.empty())
+    absl::StrAppend(&warnings, "tariff: warning: ", warning, "\n");
   const absl::StatusOr<wire::FleetStatus> status = fleet.Status("", /*with_nodes=*/true);
   if (!status.ok()) return status.status();
   if (absl::Status known = CheckHosts(*status, request, current.policy(), *proposal->policy); !known.ok())

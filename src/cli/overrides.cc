@@ -19,6 +19,7 @@ using Request = wire::ChangeRequest;
 // Every command's flags. One command runs, and it reads only its own.
 struct Flags {
   bool in_lanes = false;
+  bool in_kw = false;
   std::string region;
   std::string hardware;
   std::string depth;
@@ -53,15 +54,20 @@ void AddBudget(CLI::App& app, const std::shared_ptr<Flags>& flags) {
         request.mutable_budget()->set_region(flags->region);
         flags->in_lanes ? request.mutable_budget()->set_lanes(flags->number)
                         : request.mutable_budget()->set_share(flags->number);
+        if (flags->in_kw) request.mutable_budget()->set_kw(flags->number);
       });
-  budget.add_option("share", flags->number, "Of the lane time of all its hosts: above 0 and at most 1")
+  budget.add_option("share", flags->number, "Of what all its hosts could spend: above 0 and at most 1")
       ->required()
       ->check([](const std::string& text) -> std::string {
         if (double share = 0; absl::SimpleAtod(text, &share)) return "";
         return "'" + text + "' is not a number above 0 and at most 1; for a half, give 0.5";
       });
-  budget.add_flag("--lanes", flags->in_lanes,
-                  "The number is not a share, but how many lanes may be kept busy");
+  CLI::Option* lanes = budget.add_flag("--lanes", flags->in_lanes,
+                                       "The number is not a share, but how many lanes may be kept busy");
+  budget
+      .add_flag("--kw", flags->in_kw,
+                "Or how many kilowatts busy lanes may draw; the classes must state `watts`")
+      ->excludes(lanes);
   AddName(budget, "--region", flags->region, "Set this region's budget");
   budget.footer("Example: tariff budget 0.6 --region east --wait");
 }

@@ -38,7 +38,8 @@ void AddStatus(CLI::App& app) {
   const CLI::Option* hosts =
       command.add_flag("--hosts")->description("Also list every matcher and host by name");
   command.footer(
-      "Spend, budgets and allowances are in lanes kept busy. Prices are worth per millisecond of lane time.");
+      "Spend, budgets and allowances are in lanes kept busy, unless they say kW. Prices are worth per "
+      "millisecond of lane time.");
   Printer print = AddJsonFlag(command);
   OnRun(command, [watch, hosts, print = std::move(print),
                   product = AddProductFlag(command, "Show this product's depths, scorers and learning"),

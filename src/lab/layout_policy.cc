@@ -59,6 +59,7 @@ wire::Policy FirstPolicy(const Scenario& scenario, const Layout& layout) {
     wire::Policy::HardwareClass& out = *policy.add_classes();
     out.set_name(hardware.name);
     out.set_lanes(hardware.lanes);
+    if (hardware.watts > 0) out.set_watts(hardware.watts);
     // Hosts say themselves which scorers they lack.
     for (int scorer = 0; scorer < fennel::kScorerCount; ++scorer) {
       if (hardware.speed[scorer] > 0 && AnyProductHas(scenario, scorer))

@@ -13,12 +13,13 @@ std::optional<int> FindByName(const std::vector<Named>& all, std::string_view na
   return static_cast<int>(found - all.begin());
 }
 
-int64_t SumLanes(const Scenario& scenario, std::optional<int> region, const auto& hosts) {
-  int64_t lanes = 0;
+template <class Number>
+Number SumLanes(const Scenario& scenario, std::optional<int> region, const auto& hosts) {
+  Number lanes = 0;
   for (int r = 0; r < scenario.region_count(); ++r) {
     if (region.value_or(r) != r) continue;
     for (int c = 0; c < scenario.class_count(); ++c)
-      lanes += int64_t{hosts(scenario.regions[r], c)} * scenario.classes[c].lanes;
+      lanes += static_cast<Number>(hosts(scenario.regions[r], c)) * scenario.classes[c].lanes;
   }
   return lanes;
 }
@@ -71,11 +72,28 @@ fennel::Hardware Scenario::HardwareOf(int hardware) const {
 }
 
 int64_t Scenario::Lanes(std::optional<int> region) const {
-  return SumLanes(*this, region, [](const Region& it, int hardware) { return it.hosts[hardware]; });
+  return SumLanes<int64_t>(*this, region, [](const Region& it, int hardware) { return it.hosts[hardware]; });
 }
 
 int64_t Scenario::ExpectedLanes(std::optional<int> region) const {
-  return SumLanes(*this, region, [](const Region& it, int hardware) { return it.Expected(hardware); });
+  return SumLanes<int64_t>(*this, region,
+                           [](const Region& it, int hardware) { return it.Expected(hardware); });
+}
+
+double Scenario::Weight(int hardware) const {
+  if (classes[hardware].watts == 0) return 1;
+  return classes[hardware].watts / std::ranges::min_element(classes, {}, &HardwareClass::watts)->watts;
+}
+
+double Scenario::WeightedLanes(std::optional<int> region) const {
+  return SumLanes<double>(
+      *this, region, [&](const Region& it, int hardware) { return it.hosts[hardware] * Weight(hardware); });
+}
+
+double Scenario::WeightedExpectedLanes(std::optional<int> region) const {
+  return SumLanes<double>(*this, region, [&](const Region& it, int hardware) {
+    return it.Expected(hardware) * Weight(hardware);
+  });
 }
 
 }  // namespace tariff::lab

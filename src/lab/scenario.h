@@ -31,6 +31,7 @@ struct HardwareClass {
   int batch_items = 0;  // the most items in a call that requests share; 0 if they cannot
   // By product, whether it holds the models. Empty for all.
   std::vector<bool> held{};
+  double watts = 0;  // of a busy lane; 0 in every class or in none
 
   bool Holds(int product) const { return held.empty() || held[product]; }
   bool RunsBaselineOf(int product) const { return speed[fennel::kLight] > 0 && Holds(product); }
@@ -203,6 +204,12 @@ struct Scenario {
   int64_t Lanes(std::optional<int> region) const;
   // Those of the hosts that the policy expects.
   int64_t ExpectedLanes(std::optional<int> region) const;
+  // What a lane of the class counts for in a region's or the fleet's budget. The class that draws least
+  // has 1.
+  double Weight(int hardware) const;
+  // The two sums above, with each lane at its weight.
+  double WeightedLanes(std::optional<int> region) const;
+  double WeightedExpectedLanes(std::optional<int> region) const;
 };
 
 // An error starts with SOURCE:LINE.

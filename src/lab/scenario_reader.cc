@@ -89,8 +89,11 @@ std::vector<HardwareClass> ReadClasses(const toml::node* node, const Scenario& s
       for (const toml::node& product : AsArray(*held, "products"))
         hardware.held[AsProduct(product, scenario)] = true;
     }
+    if (table.Find("watts") != nullptr) hardware.watts = table.Number("watts", {0.1, 1e5});
     table.RejectTheRest();
     classes.push_back(hardware);
+    if ((hardware.watts > 0) != (classes.front().watts > 0))
+      Fail(*node, "give watts for every class or for none");
   }
   return classes;
 }

@@ -56,6 +56,7 @@ void AddClass(const Scenario& scenario, const HardwareClass& hardware, Lines& li
             speed[3]);
   if (hardware.call_us != 0) lines.Add("call_us = {}", hardware.call_us);
   if (hardware.batch_items != 0) lines.Add("batch_items = {}", hardware.batch_items);
+  if (hardware.watts != 0) lines.Add("watts = {}", hardware.watts);
   if (hardware.held.empty()) return;
   std::vector<std::string> held;
   for (int product = 0; product < scenario.product_count(); ++product) {

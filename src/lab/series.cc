@@ -22,6 +22,7 @@ Series::Point& Series::Point::operator+=(const Point& other) {
   worth += other.worth;
   baseline_worth += other.baseline_worth;
   spend += other.spend;
+  joules += other.joules;
   std::ranges::transform(latencies, other.latencies, latencies.begin(), std::plus());
   return *this;
 }
@@ -67,7 +68,10 @@ void Series::Add(const GrantRow& row) {
   const Duration end = row.start + row.duration;
   for (Duration from = std::max(row.start, Duration::zero()); from < end;) {
     const Duration to = std::min(end, (from / kPeriod + 1) * kPeriod);
-    if (Point* point = Find(from, row.host.region)) point->spend += to - from;
+    if (Point* point = Find(from, row.host.region)) {
+      point->spend += to - from;
+      point->joules += Seconds(to - from) * scenario_.classes[row.host.hardware].watts;
+    }
     from = to;
   }
 }

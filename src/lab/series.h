@@ -30,6 +30,7 @@ class Series {
     double worth = 0;           // of those on time, at its expectation
     double baseline_worth = 0;  // if each of `offered` got the baseline
     Duration spend{};
+    double joules = 0;  // if the classes state watts
     // By time taken, in hundredths of the deadline.
     std::array<uint32_t, 400> latencies{};
 

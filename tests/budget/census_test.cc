@@ -424,5 +424,46 @@ TEST(Fence, KeepsAHostWithItsMatchersThroughADayWithoutCoordinatorsThoughClocksD
   }
 }
 
+// Hosts 1 and 2 are processors of eight lanes, and the rest are cards of one.
+Attendance Heard(std::initializer_list<uint64_t> processes) {
+  Attendance attendance{.matchers = {{"m"}}};
+  for (const uint64_t process : processes)
+    attendance.hosts.push_back(
+        {process, kHeard, Version{1}, process <= 2 ? 8U : 1U, process <= 2 ? "cpu" : "card"});
+  return attendance;
+}
+
+TEST(Census, ANewPlannerKnowsTheClassesOfHostsThatItNeverHeard) {
+  const LaneWeights weights = {{"cpu", 0.025}, {"card", 1}};
+  wire::Census row;
+  Census first(Time(1h), row);
+  first.Take(Time(1h), {.weighted = true}, Heard({1, 2, 3, 4}));
+  first.Update(Version{2}, row);
+
+  Census second(Time(2h), row);
+  second.Take(Time(2h), {.weighted = true}, Heard({1, 3}));
+  EXPECT_DOUBLE_EQ(HeaviestOf(9, second.SilentClasses(), weights), 1.2);
+
+  // So it was stored before the classes stated watts.
+  row.clear_classes();
+  Census third(Time(3h), row);
+  third.Take(Time(3h), {.weighted = true}, Heard({1, 3}));
+  third.Update(Version{3}, row);
+  EXPECT_DOUBLE_EQ(HeaviestOf(9, third.SilentClasses(), weights), 9);
+  EXPECT_DOUBLE_EQ(HeaviestOf(18, ClassesOf(row), weights), 10.2);
+}
+
+TEST(Census, CardsInThePlaceOfProcessorsAreStoredAtOnce) {
+  for (const bool weighted : {false, true}) {
+    wire::Census row;
+    Census census(Time(1h), row);
+    census.Take(Time(1h), {.weighted = weighted}, Heard({1, 2}));
+    census.Update(Version{2}, row);
+    census.Take(Time(1h + 250ms), {.weighted = weighted}, Heard({1, 3}));
+    EXPECT_EQ(census.Update(Version{3}, row), weighted ? Census::News::kUrgent : Census::News::kCanWait);
+    EXPECT_EQ(row.classes().empty(), !weighted);
+  }
+}
+
 }  // namespace
 }  // namespace tariff::budget

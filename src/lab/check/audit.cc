@@ -1,6 +1,7 @@
 #include "lab/check/audit.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "absl/strings/str_format.h"
 #include "lab/check/cut_order.h"
@@ -37,12 +38,12 @@ RequestAudit::Samples SamplesFor(const Fleet& fleet, const AuditOptions& options
 
 // Divides a grant among the periods of a series.
 template <class PeriodOf>
-void Spread(const GrantRow& row, Duration period, int periods, const PeriodOf& period_of) {
+void Spread(const GrantRow& row, Duration period, int periods, double weight, const PeriodOf& period_of) {
   const Duration end = std::min(row.start + row.duration, periods * period);
   Duration at = std::max(row.start, Duration{});
   for (auto index = static_cast<int>(std::min<int64_t>(at / period, periods)); at < end; ++index) {
     const Duration next = std::min(end, (index + 1) * period);
-    period_of(index) += (next - at).count();
+    period_of(index) += std::llround(weight * static_cast<double>((next - at).count()));
     at = next;
   }
 }
@@ -75,12 +76,14 @@ void Audit::Add(const GrantRow& row) {
   host->Add(row);
   granted_ += row.duration;
   summary::Region& region = *summary_.mutable_regions(row.host.region);
-  Spread(row, kStep, region.spend_size(), [&](int i) -> auto& { return (*region.mutable_spend())[i]; });
+  const double weight = fleet_.WeightOf(fleet_.Pool(row.host));
+  Spread(row, kStep, region.spend_size(), weight,
+         [&](int i) -> auto& { return (*region.mutable_spend())[i]; });
   if (row.optional) {
-    Spread(row, kTenth, region.optional_spend_size(),
+    Spread(row, kTenth, region.optional_spend_size(), weight,
            [&](int i) -> auto& { return (*region.mutable_optional_spend())[i]; });
   }
-  Spread(row, kSecond, summary_.seconds_size(), [&](int i) -> auto& {
+  Spread(row, kSecond, summary_.seconds_size(), 1, [&](int i) -> auto& {
     return (*summary_.mutable_seconds(i)->mutable_granted())[fleet_.Pool(row.host)];
   });
   AddMidway(row);

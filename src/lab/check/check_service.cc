@@ -140,14 +140,22 @@ void CheckOptionalWork(const Evidence& evidence, Findings& findings) {
   struct Spend {
     double optional = 0;
     double total = 0;
-    double share() const { return optional / std::max(total, 1.0); }
+    // The same, with each lane at its weight.
+    double weighted_optional = 0;
+    double weighted_total = 0;
+    double share() const {
+      return std::max(optional / std::max(total, 1.0), weighted_optional / std::max(weighted_total, 1.0));
+    }
   } calm, starved;
   for (const auto& [key, tenths] : RefusingTenths(evidence)) {
     const auto [pool, second] = key;
     if (!tenths.all()) continue;
     Spend& spend = Starved(evidence.scenario, evidence.fleet.RegionOf(pool), second) ? starved : calm;
-    spend.optional += evidence.summary.seconds(second).optional_midway(pool);
-    spend.total += evidence.summary.seconds(second).granted_midway(pool);
+    const summary::Second& spent = evidence.summary.seconds(second);
+    spend.optional += spent.optional_midway(pool);
+    spend.total += spent.granted_midway(pool);
+    spend.weighted_optional += spent.optional_midway(pool) * evidence.fleet.WeightOf(pool);
+    spend.weighted_total += spent.granted_midway(pool) * evidence.fleet.WeightOf(pool);
   }
   findings.Promise("optional_share_while_refusing", calm.share(),
                    calm.share() <= kMostOptionalWhileRefusing || calm.optional <= kLeftoverUs);

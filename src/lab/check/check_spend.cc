@@ -18,7 +18,7 @@ constexpr double kNearLimit = 0.7;
 // Spend may be low from a second before a fault starts or ends until this long after.
 constexpr Duration kSettle = 2 * kSecond;
 
-// What a region or the fleet spent between any two steps.
+// What a region or the fleet spent between any two steps, with each lane at its weight.
 class SpendSeries {
  public:
   SpendSeries(const Summary& summary, Scope scope) : before_(summary.regions(0).spend_size() + 1) {
@@ -98,8 +98,8 @@ std::optional<double> RegionUse(const Evidence& evidence, const ScoredSecond& sc
     const int pool = evidence.fleet.Pool(region, hardware);
     const int live = evidence.outages.LiveHosts(pool, second);
     if (live > 0 && !score.pools[pool].scarce) return std::nullopt;
-    spent += evidence.summary.seconds(second).granted(pool);
-    lanes += live * evidence.fleet.LanesOf(pool);
+    spent += evidence.summary.seconds(second).granted(pool) * evidence.fleet.WeightOf(pool);
+    lanes += live * evidence.fleet.LanesOf(pool) * evidence.fleet.WeightOf(pool);
   }
   if (lanes == 0) return std::nullopt;
   const double by_hosts = lanes * evidence.scenario.host_budget * static_cast<double>(kSecond.count());
@@ -146,9 +146,10 @@ bool NearLimit(const Evidence& evidence, const SpendSeries& spend, Scope scope, 
   double lanes = 0;
   for (int pool = 0; pool < evidence.fleet.pools(); ++pool) {
     if (scope.value_or(evidence.fleet.RegionOf(pool)) != evidence.fleet.RegionOf(pool)) continue;
-    lanes += evidence.outages.reach().At(from).pools[pool].hosts * evidence.fleet.LanesOf(pool);
+    lanes += evidence.outages.reach().At(from).pools[pool].hosts * evidence.fleet.LanesOf(pool) *
+             evidence.fleet.WeightOf(pool);
   }
-  const auto expected = static_cast<double>(std::max<int64_t>(1, evidence.scenario.ExpectedLanes(scope)));
+  const double expected = std::max(1.0, evidence.scenario.WeightedExpectedLanes(scope));
   const double share = evidence.settings.BudgetsAt(scope, from).lowest / (expected * Micros(kWindow));
   if (!scope && share >= evidence.scenario.host_budget) return false;
   const double near =
@@ -175,7 +176,7 @@ bool AbleHostsNearLimit(const Evidence& evidence, const summary::Refusals& refus
   for (const int second : {std::max(own - 1, 0), own}) {
     const auto share = [&](Scope scope) {
       return evidence.settings.BudgetsAt(scope, second * kSecond).lowest /
-             Micros(std::max<int64_t>(1, scenario.Lanes(scope)) * kWindow);
+             (std::max(1.0, scenario.WeightedLanes(scope)) * Micros(kWindow));
     };
     const double near =
         kNearLimit * std::min({scenario.host_budget, share(region), share(std::nullopt)}) * Micros(kSecond);
@@ -183,8 +184,9 @@ bool AbleHostsNearLimit(const Evidence& evidence, const summary::Refusals& refus
     for (int hardware = 0; hardware < scenario.class_count(); ++hardware) {
       const int pool = evidence.fleet.Pool(region, hardware);
       if (!able(scenario.classes[hardware])) continue;
-      room += near * evidence.outages.LiveHosts(pool, second) * evidence.fleet.LanesOf(pool) -
-              evidence.summary.seconds(second).granted(pool);
+      room += (near * evidence.outages.LiveHosts(pool, second) * evidence.fleet.LanesOf(pool) -
+               evidence.summary.seconds(second).granted(pool)) *
+              evidence.fleet.WeightOf(pool);
     }
     if (room < 0) return true;
   }

@@ -73,11 +73,11 @@ class Report {
     double spent = 0;
     double best = 0;
     for (int hardware = 0; hardware < fleet_.scenario().class_count(); ++hardware) {
-      spent += summary_.seconds(second).granted(fleet_.Pool(region, hardware));
-      best += seconds_[second].pools[fleet_.Pool(region, hardware)].best_spend;
+      const double weight = fleet_.scenario().Weight(hardware);
+      spent += summary_.seconds(second).granted(fleet_.Pool(region, hardware)) * weight;
+      best += seconds_[second].pools[fleet_.Pool(region, hardware)].best_spend * weight;
     }
-    const auto percent =
-        static_cast<double>(std::max<int64_t>(1, fleet_.scenario().Lanes(region)) * kSecond.count()) / 100;
+    const double percent = std::max(1.0, fleet_.scenario().WeightedLanes(region)) * Micros(kSecond) / 100;
     StrAppendFormat(&out_, " %4.1f/%4.1f", spent / percent, best / percent);
   }
 

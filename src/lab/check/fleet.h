@@ -78,6 +78,8 @@ class Fleet {
   int RegionOf(int pool) const { return pool / scenario_.class_count(); }
   int ClassOf(int pool) const { return pool % scenario_.class_count(); }
   int LanesOf(int pool) const { return scenario_.classes[ClassOf(pool)].lanes; }
+  // In a region's or the fleet's budget.
+  double WeightOf(int pool) const { return scenario_.Weight(ClassOf(pool)); }
   std::string PoolName(int pool) const;
 
   int crowds() const { return regions() * scenario_.product_count(); }

@@ -43,7 +43,9 @@ class SmoothDual {
         capacity_(market.limits.size()) {
     for (int limit = 0; limit < capacity_.size(); ++limit) {
       capacity_[limit] = market.limits[limit].capacity;
-      for (const int pool : market.limits[limit].pools) uses_(limit, pool) = 1;
+      const std::vector<double>& weights = market.limits[limit].weights;
+      for (const int pool : market.limits[limit].pools)
+        uses_(limit, pool) = weights.empty() ? 1 : weights[pool];
     }
     for (const Market::Buyer& buyer : market.buyers) requests_ += buyer.weight;
   }

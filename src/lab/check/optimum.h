@@ -32,6 +32,8 @@ struct Market {
   struct Limit {
     double capacity = 0;  // above 0
     std::vector<int> pools;
+    // By pool of the market: what a unit of its cost counts for. Empty for 1.
+    std::vector<double> weights{};
   };
 
   std::span<const Offer> OffersOf(const Buyer& buyer) const {
@@ -49,7 +51,7 @@ struct Optimum {
   // No allocation is worth more, however well the search converged.
   double bound = 0;
   std::vector<double> limit_prices;
-  std::vector<double> pool_prices;  // the sum over each pool's limits
+  std::vector<double> pool_prices;  // the weighted sum over each pool's limits
   // By offer, how many requests take it. This allocation fits the limits and nearly reaches the bound.
   std::vector<float> taken;
 };

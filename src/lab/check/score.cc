@@ -79,7 +79,8 @@ class Scorer {
       }
       // The last second in which it was heard may be cut short, so take the one before.
       for (int hardware = 0; hardware < evidence_.scenario.class_count(); ++hardware) {
-        held += evidence_.summary.seconds(std::max(0, last - 1)).granted(fleet_.Pool(region, hardware));
+        held += evidence_.summary.seconds(std::max(0, last - 1)).granted(fleet_.Pool(region, hardware)) *
+                evidence_.scenario.Weight(hardware);
       }
     }
     const double budget = evidence_.settings.BudgetsAt(std::nullopt, index_ * kSecond).lowest;
@@ -93,7 +94,8 @@ class Scorer {
       ScoredSecond::Pool& pool = score_.pools[index];
       pool.price = 1e3 * optimum.pool_prices[index];
       pool.wanted = pool.price > kNegligiblePricePerMs * typical;
-      pool.scarce = pool.price - score_.fleet_price > kNegligiblePricePerMs * typical;
+      pool.scarce =
+          pool.price - score_.fleet_price * fleet_.WeightOf(index) > kNegligiblePricePerMs * typical;
     }
     for (size_t index = 0; index < market.offers.size(); ++index) {
       const Market::Offer& offer = market.offers[index];

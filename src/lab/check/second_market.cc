@@ -94,11 +94,13 @@ void SecondMarket::FindStranded() {
 Market SecondMarket::WithLimits(const std::vector<double>& extra) const {
   Market market;
   market.pools = fleet_.pools() + 1;
-  const auto add = [&](double capacity, const std::vector<int>& pools) {
+  std::vector<double> by_power(fleet_.pools());
+  for (int pool = 0; pool < fleet_.pools(); ++pool) by_power[pool] = fleet_.WeightOf(pool);
+  const auto add = [&](double capacity, const std::vector<int>& pools, const std::vector<double>& weights) {
     if (pools.empty()) return;
     double moved = capacity;
-    for (const int pool : pools) moved += extra[pool];
-    market.limits.push_back({std::max(moved, kLeastShare * capacity), pools});
+    for (const int pool : pools) moved += extra[pool] * (weights.empty() ? 1 : weights[pool]);
+    market.limits.push_back({std::max(moved, kLeastShare * capacity), pools, weights});
   };
   std::vector<int> in_fleet;
   for (int region = 0; region < fleet_.regions(); ++region) {
@@ -107,13 +109,13 @@ Market SecondMarket::WithLimits(const std::vector<double>& extra) const {
       const int pool = fleet_.Pool(region, hardware);
       const double lanes = pools_[pool].hosts * fleet_.LanesOf(pool);
       if (lanes == 0) continue;
-      add(lanes * evidence_.scenario.host_budget * static_cast<double>(kSecond.count()), {pool});
+      add(lanes * evidence_.scenario.host_budget * static_cast<double>(kSecond.count()), {pool}, {});
       in_region.push_back(pool);
       in_fleet.push_back(pool);
     }
-    add(evidence_.settings.BudgetsAt(region, start_).lowest, in_region);
+    add(evidence_.settings.BudgetsAt(region, start_).lowest, in_region, by_power);
   }
-  add(evidence_.settings.BudgetsAt(std::nullopt, start_).lowest, in_fleet);
+  add(evidence_.settings.BudgetsAt(std::nullopt, start_).lowest, in_fleet, by_power);
   return market;
 }
 

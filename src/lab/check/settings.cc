@@ -101,13 +101,13 @@ void Settings::EachInPlay(Scope scope, Event::Kind kind, Duration from, Duration
 Settings::Budgets Settings::BudgetsAt(Scope scope, Duration start) const {
   const Scenario& scenario = fleet_.scenario();
   const double first = scope ? scenario.regions[*scope].budget : scenario.fleet_budget;
-  Budgets budgets{static_cast<double>(scenario.Lanes(scope) * kWindow.count()), 0};
+  Budgets budgets{scenario.WeightedLanes(scope) * Micros(kWindow), 0};
   EachInPlay(scope, Event::Kind::kBudget, start, start + kWindow, [&](const Change* change) {
     const double share = change != nullptr ? change->event->value : first;
     // Only a budget that need not be divided grows with hosts that the policy does not expect.
-    const int64_t lanes =
-        share < scenario.host_budget ? scenario.ExpectedLanes(scope) : scenario.Lanes(scope);
-    const double budget = share * static_cast<double>(lanes * kWindow.count());
+    const double lanes =
+        share < scenario.host_budget ? scenario.WeightedExpectedLanes(scope) : scenario.WeightedLanes(scope);
+    const double budget = share * (lanes * Micros(kWindow));
     budgets.highest = std::max(budgets.highest, budget);
     if (change == nullptr || change->arrived < start + kWindow)
       budgets.lowest = std::min(budgets.lowest, budget);

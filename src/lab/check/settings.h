@@ -20,7 +20,7 @@ class Settings {
     // When the first request was sent whose answer shows it, or else `in_force`.
     Duration arrived;
   };
-  // Lane-microseconds.
+  // Lane-microseconds, each at its class's weight.
   struct Budgets {
     double lowest;  // of those that have arrived
     double highest;

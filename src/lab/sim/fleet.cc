@@ -48,7 +48,8 @@ Fleet::Fleet(const Scenario& scenario, FleetOptions options)
       spec.meter = std::make_shared<ControlMeter>(/*timed=*/!it.IsRouter());
     AddBeside(node, std::move(spec));
     if (layout_.nodes[node].kind == Node::Kind::kHost)
-      leases_.Watch(layout_.nodes[node], engine_.machine(node));
+      leases_.Watch(layout_.nodes[node], scenario.Weight(layout_.nodes[node].hardware),
+                    engine_.machine(node));
     const std::optional<Stalls> stolen = room_.StolenFrom(layout_.nodes[node], scenario.seed);
     if (stolen && options_.noise.stalls_per_second > 0) engine_.machine(node).Add(*stolen);
   }

@@ -5,9 +5,10 @@
 
 namespace tariff::lab::sim {
 
-void LeaseWatch::Watch(const Node& host, Machine& machine) {
+void LeaseWatch::Watch(const Node& host, double weight, Machine& machine) {
   Host& watched = hosts_[machine.id()];
   watched.region = host.region;
+  watched.weight = weight;
   machine.Tap([&watched, &machine](const wire::Message& message) { Hear(watched, machine, message); });
 }
 
@@ -53,10 +54,10 @@ double LeaseWatch::Lanes(Instant now) const {
 void LeaseWatch::Count(const Host& host, int sign) {
   const Lease& lease = host.settled;
   for (const std::optional<int> region : {std::optional(host.region), std::optional<int>()}) {
-    const double stated = region ? lease.region_cap : lease.fleet_cap;
+    const double stated = (region ? lease.region_cap : lease.fleet_cap) * host.weight;
     const double figure = stated > 0 ? stated : std::numeric_limits<double>::infinity();
     Sum& sum = sums_[region];
-    sum.lanes += sign * lease.lanes;
+    sum.lanes += sign * lease.lanes * host.weight;
     sum.figures[figure] += sign;
     if (sum.figures[figure] == 0) sum.figures.erase(figure);
     if (sign < 0) continue;

@@ -26,8 +26,8 @@ class LeaseWatch {
     bool Fits() const { return share <= 1 + 1e-5; }
   };
 
-  // The watch outlives the machine's processes.
-  void Watch(const Node& host, Machine& machine);
+  // The watch outlives the machine's processes. `weight` is what each lane counts for.
+  void Watch(const Node& host, double weight, Machine& machine);
   // Takes in what has happened since the last call. Only between the scheduler's runs.
   void Settle();
   const Peak& peak() const { return peak_; }
@@ -45,6 +45,7 @@ class LeaseWatch {
   };
   struct Host {
     int region = 0;
+    double weight = 1;
     uint64_t session = 0;
     Lease settled;
     std::vector<Lease> news;

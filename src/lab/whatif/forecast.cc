@@ -12,6 +12,7 @@
 #include "tariff/admin/text.h"
 #include "tariff/control/offers.h"
 #include "tariff/policy/budgets.h"
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/named.h"
 
 namespace tariff::lab::whatif {
@@ -100,9 +101,13 @@ class Program {
       pools.back().push_back(pool);
     }
     host_limits_ = market_.limits.size();
+    std::vector<double> weights(variant_.hosts.size());
+    for (int pool = 0; pool < std::ssize(weights); ++pool)
+      weights[pool] = LaneWeight(policy_, pool % classes_);
     // A cap stays as it is when hosts come or go.
     for (size_t scope = 0; const std::optional<double>& cap : CapLanes(policy_)) {
-      if (cap.value_or(0) > 0 && !pools[scope].empty()) market_.limits.push_back({1e3 * *cap, pools[scope]});
+      if (cap.value_or(0) > 0 && !pools[scope].empty())
+        market_.limits.push_back({1e3 * *cap, pools[scope], weights});
       ++scope;
     }
   }

@@ -9,12 +9,18 @@
 // What an operator has cut rises only when they ask for that.
 namespace tariff {
 
-// Replaces a budget, in both of its units. False if there is no such region.
+// A policy's *unit* is the kilowatt if its classes state watts, and otherwise the lane.
+double InUnit(const wire::Policy& policy, double weighted_lanes);
+const char* UnitOf(const wire::Policy& policy);
+// `old`, with the watts of `policy` if only one of the two states any, so that their shares compare.
+wire::Policy InUnitOf(const wire::Policy& policy, wire::Policy old);
+
+// Replaces a budget, in all of its units. False if there is no such region.
 bool SetBudget(const wire::ChangeRequest::Budget& budget, wire::Policy& policy);
 
 // A share grows with the hosts that it is a share of, and is no cap once the host budget falls to it. So
 // wherever `old` held hosts below the host budget, and `policy` states no raise, this holds `policy` to as
-// many lanes. Returns a phrase for each budget in lanes that it adds. Both policies are valid.
+// many lanes or kilowatts. Returns a phrase for each such amount that it adds. Both policies are valid.
 std::vector<std::string> KeepCuts(const wire::Policy& old, wire::Policy& policy);
 
 // A budget that `policy` states above that of `old`, as in "raise fleet_budget from 0.5 to 1".

@@ -203,7 +203,7 @@ absl::Status ListFreedFloors(const Request& request, const wire::State& current,
     if (lanes < 0) continue;
     wire::Difference& freed = *result.add_differences();
     freed.set_path("the floor of " + name);
-    freed.set_before(absl::StrFormat("%.2f lanes", lanes));
+    freed.set_before(absl::StrFormat("%.2f %s", InUnit(current.policy(), lanes), UnitOf(current.policy())));
   }
   return absl::OkStatus();
 }

@@ -7,6 +7,7 @@
 #include "absl/strings/str_format.h"
 #include "tariff/admin/budgets.h"
 #include "tariff/policy/budgets.h"
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/named.h"
 
 namespace tariff {
@@ -16,7 +17,7 @@ using Policy = wire::Policy;
 
 // The lanes that `policy` expects, and those of the hosts that it has dropped and that are not running.
 LaneTotals WithLostHosts(const Policy& old, const std::vector<std::string>& running, const Policy& policy) {
-  LaneTotals lanes = AllLanes(policy);
+  LaneTotals lanes = AllWeightedLanes(policy);
   for (int r = 0; r < old.regions_size(); ++r) {
     const std::optional<int> region = PlaceOf(policy.regions(), old.regions(r).name());
     for (int c = 0; c < old.classes_size(); ++c) {
@@ -25,8 +26,8 @@ LaneTotals WithLostHosts(const Policy& old, const std::vector<std::string>& runn
       const auto run = static_cast<double>(
           std::ranges::count_if(running, [&](const std::string& host) { return host.starts_with(prefix); }));
       const double expected = region && hardware ? ExpectedHosts(policy, *region, *hardware) : 0;
-      const double lost =
-          std::max(0.0, ExpectedHosts(old, r, c) - std::max(run, expected)) * old.classes(c).lanes();
+      const double lost = std::max(0.0, ExpectedHosts(old, r, c) - std::max(run, expected)) *
+                          old.classes(c).lanes() * LaneWeight(policy, old.classes(c).name());
       if (region) lanes.regions[*region] += lost;
       lanes.fleet += lost;
     }
@@ -43,6 +44,8 @@ double ShareOf(const Policy& policy, int scope) {
 
 std::vector<std::string> KeepLostHostsLanes(const Policy& old, const std::vector<std::string>& running,
                                             Policy& policy) {
+  // Nobody can tell what part of a new figure is due to lost hosts, if the watts change too.
+  if (LaneWeights(old) != LaneWeights(policy) || KwOfALane(old) != KwOfALane(policy)) return {};
   // A power cap ends by itself, so its figure must not become the budget's.
   Policy before = old;
   Policy after = policy;
@@ -60,14 +63,16 @@ std::vector<std::string> KeepLostHostsLanes(const Policy& old, const std::vector
         fleet ? before.regions_size() : PlaceOf(before.regions(), budget.region());
     // Whoever states another share means it of the hosts in the same file.
     if (!former || ShareOf(after, scope) != ShareOf(before, *former)) continue;
-    budget.set_lanes(std::min(was[*former].value_or(0), fleet ? whole.fleet : whole.regions[scope]));
-    const double shrunk = stated[scope].value_or(budget.lanes());
-    if (budget.lanes() <= shrunk) continue;
+    const double lanes = std::min(was[*former].value_or(0), fleet ? whole.fleet : whole.regions[scope]);
+    const double shrunk = stated[scope].value_or(lanes);
+    if (lanes <= shrunk) continue;
+    StatesWatts(policy) ? budget.set_kw(InUnit(policy, lanes)) : budget.set_lanes(lanes);
     SetBudget(budget, policy);
     notes.push_back(absl::StrFormat(
-        "the file expects fewer hosts, which would cut the budget of %s to %g lanes. Those hosts are not "
-        "running, so it is set to %g lanes instead. State that in the file in place of the share.",
-        fleet ? "the fleet" : budget.region(), shrunk, budget.lanes()));
+        "the file expects fewer hosts, which would cut the budget of %s to %g %s. Those hosts are not "
+        "running, so it is set to %g %s instead. State that in the file in place of the share.",
+        fleet ? "the fleet" : budget.region(), InUnit(policy, shrunk), UnitOf(policy), InUnit(policy, lanes),
+        UnitOf(policy)));
   }
   return notes;
 }

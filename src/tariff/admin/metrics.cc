@@ -57,6 +57,12 @@ void CollectRegion(const Status::Region& region, MetricSink& sink) {
   sink.Gauge("tariff_region_live_matchers", "Matchers that report.", region.live_matchers(), labels);
   sink.Gauge("tariff_region_budget_lanes", "The region's budget.", region.budget(), labels);
   sink.Gauge("tariff_region_stranded_lanes", "Budget that silent matchers hold.", region.stranded(), labels);
+  if (region.power().has_spend_kw())
+    sink.Gauge("tariff_region_spend_watts", "What busy lanes draw.", 1000 * region.power().spend_kw(),
+               labels);
+  if (region.has_power())
+    sink.Gauge("tariff_region_budget_watts", "The region's budget.", 1000 * region.power().budget_kw(),
+               labels);
   if (region.has_pressure()) {
     sink.Gauge("tariff_region_pressure", "Shortage of Tariff's own processor time; above 1, it refuses.",
                region.pressure(), labels);
@@ -125,6 +131,10 @@ void CollectFleet(const Status& status, MetricSink& sink) {
              {{"health", absl::AsciiStrToLower(Status::Health_Name(status.health()))}});
   if (status.has_spend()) sink.Gauge("tariff_fleet_spend_lanes", "Lanes kept busy.", status.spend());
   sink.Gauge("tariff_fleet_budget_lanes", "The fleet's budget.", status.budget());
+  if (status.power().has_spend_kw())
+    sink.Gauge("tariff_fleet_spend_watts", "What busy lanes draw.", 1000 * status.power().spend_kw());
+  if (status.has_power())
+    sink.Gauge("tariff_fleet_budget_watts", "The fleet's budget.", 1000 * status.power().budget_kw());
   sink.Gauge("tariff_fleet_price", "The plan's price.", status.price());
   sink.Gauge("tariff_fleet_deadline_seconds", "The policy's deadline.", status.deadline_ms() / 1e3);
   sink.Gauge("tariff_fleet_slow_hosts", "Hosts that are at least twice as slow as their pool.",

@@ -9,10 +9,12 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_split.h"
+#include "tariff/admin/budgets.h"
 #include "tariff/admin/text.h"
 #include "tariff/policy/cells.h"
 #include "tariff/policy/census_rows.h"
 #include "tariff/policy/floors.h"
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/process_drains.h"
 #include "tariff/policy/settings.h"
@@ -59,7 +61,7 @@ void ListNodes(const Snapshot& snapshot, const FleetView& view, Status& status) 
   for (const HeldFloor& floor : HeldFloors(snapshot.state())) {
     Status::Matcher& matcher = matchers[floor.matcher];
     matcher.set_region(floor.region);
-    matcher.set_floor(floor.lanes);
+    matcher.set_floor(InUnit(snapshot.policy(), floor.lanes));
     matcher.set_silent(true);
   }
   for (const auto& [report, age] : view.matchers) {
@@ -71,7 +73,10 @@ void ListNodes(const Snapshot& snapshot, const FleetView& view, Status& status) 
     for (const wire::CellReport::Pool& pool : report->pools()) {
       if (matcher.silent()) break;
       matcher.set_live_hosts(matcher.live_hosts() + pool.live_hosts());
-      if (matcher.has_floor()) matcher.set_allowance(matcher.allowance() + pool.allowance());
+      if (matcher.has_floor())
+        matcher.set_allowance(
+            matcher.allowance() +
+            InUnit(snapshot.policy(), pool.allowance() * LaneWeight(snapshot.policy(), pool.hardware())));
     }
   }
   for (const auto& [report, matcher] : view.hosts) {
@@ -91,8 +96,9 @@ void ListNodes(const Snapshot& snapshot, const FleetView& view, Status& status) 
 std::string FormatNodes(const Status& status) {
   if (status.matchers().empty()) return "";
   const auto lanes = [](bool known, double amount) { return known ? absl::StrFormat("%.2f", amount) : "-"; };
+  const std::string unit = status.has_power() ? " KW" : "";
   std::vector<std::vector<std::string>> matchers = {
-      {"MATCHER", "REGION", "VERSION", "HOSTS", "ALLOWANCE", "FLOOR"}};
+      {"MATCHER", "REGION", "VERSION", "HOSTS", "ALLOWANCE" + unit, "FLOOR" + unit}};
   for (const Status::Matcher& matcher : status.matchers()) {
     matchers.push_back({matcher.name(), matcher.region(), absl::StrCat(matcher.version()),
                         matcher.silent() ? "silent" : absl::StrCat(matcher.live_hosts()),

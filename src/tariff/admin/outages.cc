@@ -12,6 +12,7 @@
 #include "tariff/admin/text.h"
 #include "tariff/economy/inventory.h"
 #include "tariff/economy/pipelines.h"
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/reach.h"
 
@@ -21,12 +22,17 @@ namespace {
 using Policy = wire::Policy;
 
 Policy WithoutCuts(const Policy& before, Policy policy) {
+  // Amounts in two units do not compare, so such a change is judged as it is.
+  if (StatesWatts(before) != StatesWatts(policy)) return policy;
   *policy.mutable_power_caps() = before.power_caps();
   policy.set_host_budget(std::max(policy.host_budget(), before.host_budget()));
   policy.set_fleet_budget(std::max(policy.fleet_budget(), before.fleet_budget()));
   if (!before.has_fleet_budget_lanes()) policy.clear_fleet_budget_lanes();
   if (policy.has_fleet_budget_lanes())
     policy.set_fleet_budget_lanes(std::max(policy.fleet_budget_lanes(), before.fleet_budget_lanes()));
+  if (!before.has_fleet_budget_kw()) policy.clear_fleet_budget_kw();
+  if (policy.has_fleet_budget_kw())
+    policy.set_fleet_budget_kw(std::max(policy.fleet_budget_kw(), before.fleet_budget_kw()));
   for (Policy::Region& region : *policy.mutable_regions()) {
     const Policy::Region* was = Named(before.regions(), region.name());
     if (was == nullptr) continue;
@@ -34,6 +40,8 @@ Policy WithoutCuts(const Policy& before, Policy policy) {
     if (!was->has_budget_lanes()) region.clear_budget_lanes();
     if (region.has_budget_lanes())
       region.set_budget_lanes(std::max(region.budget_lanes(), was->budget_lanes()));
+    if (!was->has_budget_kw()) region.clear_budget_kw();
+    if (region.has_budget_kw()) region.set_budget_kw(std::max(region.budget_kw(), was->budget_kw()));
   }
   return policy;
 }

@@ -4,9 +4,11 @@
 
 #include "absl/status/statusor.h"
 #include "absl/time/time.h"
+#include "tariff/admin/budgets.h"
 #include "tariff/admin/figures.h"
 #include "tariff/admin/text.h"
 #include "tariff/policy/budgets.h"
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/settings.h"
 
@@ -14,6 +16,9 @@ namespace tariff {
 namespace {
 
 using Policy = wire::Policy;
+
+// Absorbs the rounding of sums, and nothing else.
+constexpr double kRounding = 1 + 1e-9;
 
 // The cap of a `set_cap`, as it is to be stored.
 absl::StatusOr<Policy::PowerCap> Timed(const wire::ChangeRequest& request) {
@@ -40,7 +45,16 @@ double Own(const Policy& policy, const Policy::PowerCap& cap, const LaneTotals& 
 }  // namespace
 
 double LanesOf(const Policy& policy, const Policy::PowerCap& cap) {
-  return cap.has_lanes() ? cap.lanes() : cap.share() * Own(policy, cap, AllLanes(policy));
+  return StatedLanes(policy, cap).value_or(cap.share() * Own(policy, cap, AllWeightedLanes(policy)));
+}
+
+void StateAmount(const Policy& policy, double weighted_lanes, Policy::PowerCap& cap) {
+  StatesWatts(policy) ? cap.set_kw(InUnit(policy, weighted_lanes)) : cap.set_lanes(weighted_lanes);
+}
+
+std::string PowerCapWarning(const Policy& policy) {
+  if (StatesWatts(policy) || policy.classes_size() < 2) return "";
+  return "the classes state no `watts`, so this cap counts the lanes of all alike and may save little power";
 }
 
 absl::Status EditPowerCaps(const wire::ChangeRequest& request, Policy& policy) {
@@ -74,10 +88,13 @@ void KeepPowerCaps(const Policy& old, Policy& policy, google::protobuf::Repeated
     const Policy::PowerCap* was = Named(old.power_caps(), cap.name());
     if (was == nullptr || !cap.has_share() || cap.share() != was->share() || cap.region() != was->region())
       continue;
-    const double lanes = LanesOf(old, *was);
-    if (cap.share() >= 1 || lanes == 0 || LanesOf(policy, cap) <= lanes) continue;
-    cap.set_lanes(lanes);
-    kept.Add(absl::StrCat("the cap ", cap.name(), " at ", lanes, " lanes; `tariff cap set` changes it"));
+    const Policy former = InUnitOf(policy, old);
+    const double amount = InUnit(former, LanesOf(former, *was));
+    if (cap.share() >= 1 || amount == 0 || InUnit(policy, LanesOf(policy, cap)) <= amount * kRounding)
+      continue;
+    StatesWatts(policy) ? cap.set_kw(amount) : cap.set_lanes(amount);
+    kept.Add(absl::StrCat("the cap ", cap.name(), " at ", amount, " ", UnitOf(policy),
+                          "; `tariff cap set` changes it"));
   }
 }
 
@@ -114,13 +131,15 @@ Policy WithNewCapsBegun(const Policy& old, Policy policy) {
 std::string FormatPowerCaps(const Policy& policy) {
   if (policy.power_caps().empty()) return "There are no caps.\n";
   const LaneTotals budgets = Budgets(policy);
-  std::vector<figures::Row> rows = {{"CAP", "OF", "LANES", "FROM", "UNTIL", "STATE"}};
+  std::vector<figures::Row> rows = {
+      {"CAP", "OF", StatesWatts(policy) ? "KW" : "LANES", "FROM", "UNTIL", "STATE"}};
   for (const Policy::PowerCap& cap : policy.power_caps()) {
     const double lanes = LanesOf(policy, cap);
     const auto when = [](int64_t time) { return time == 0 ? "-" : FormatTime(time); };
     const char* begun = lanes <= Own(policy, cap, budgets) ? "the tightest" : "begun";
-    rows.push_back({cap.name(), cap.region().empty() ? "the fleet" : cap.region(), figures::Lanes(lanes),
-                    when(cap.start()), when(cap.end()), cap.start() != 0 ? "waiting" : begun});
+    rows.push_back({cap.name(), cap.region().empty() ? "the fleet" : cap.region(),
+                    figures::Lanes(InUnit(policy, lanes)), when(cap.start()), when(cap.end()),
+                    cap.start() != 0 ? "waiting" : begun});
   }
   return Table("llrlll", rows);
 }

@@ -10,7 +10,12 @@
 // Named budgets that may have a start and an end.
 namespace tariff {
 
+// In weighted lanes.
 double LanesOf(const wire::Policy& policy, const wire::Policy::PowerCap& cap);
+// Gives the cap that amount, in kilowatts if the classes state watts.
+void StateAmount(const wire::Policy& policy, double weighted_lanes, wire::Policy::PowerCap& cap);
+// Why a cap may not lower the power that is drawn, or nothing.
+std::string PowerCapWarning(const wire::Policy& policy);
 // For `set_cap` and `remove_cap`.
 absl::Status EditPowerCaps(const wire::ChangeRequest& request, wire::Policy& policy);
 // Whether it caps the fleet, or a region that `policy` has.

@@ -10,6 +10,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_split.h"
 #include "tariff/policy/cells.h"
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/overload.h"
 #include "tariff/policy/products.h"
@@ -142,13 +143,13 @@ class Capacity {
     for (const auto& [key, yield] : yields) best = std::max(best, yield);
     for (const auto& [key, lanes] : OpenLanes(policy_, hosts)) {
       sources_.push_back({PlaceOf(policy_.regions(), key.first).value_or(0), lanes * policy_.host_budget(),
-                          yields.contains(key) ? yields.at(key) : best});
+                          yields.contains(key) ? yields.at(key) : best, LaneWeight(policy_, key.second)});
     }
     const std::vector<std::optional<double>> caps = CapLanes(policy_);
     for (int region = 0; region < policy_.regions_size(); ++region)
       budgets_.regions.push_back(caps[region].value_or(HUGE_VAL));
     budgets_.fleet = caps.back().value_or(HUGE_VAL);
-    std::ranges::sort(sources_, std::greater(), &BaselineSource::yield);
+    std::ranges::sort(sources_, std::greater(), [](const BaselineSource& it) { return it.Weighted().yield; });
   }
 
   // For the requests of `product` that enter at `region`, or for all requests if that is empty.
@@ -161,9 +162,10 @@ class Capacity {
       if (!region.empty() && source.region != entry &&
           StatedRoundTrip(policy_, entry, source.region) > StrainedReach(deadline, deadline))
         continue;
-      const double lanes = std::min({source.lanes, left.regions[source.region], left.fleet});
-      left.regions[source.region] -= lanes;
-      left.fleet -= lanes;
+      const double weighted = std::min({source.Weighted().lanes, left.regions[source.region], left.fleet});
+      left.regions[source.region] -= weighted;
+      left.fleet -= weighted;
+      const double lanes = weighted / source.weight;
       found.lanes += lanes;
       found.room += lanes * source.yield;
     }

@@ -75,7 +75,8 @@ absl::Status CheckNothingElseDiffers(const Policy& policy, const Policy::Product
   const std::vector<wire::Difference> differences = Diff(policy, wanted);
   if (differences.empty()) return absl::OkStatus();
   const std::string& path = differences.front().path();
-  const bool budget = path.ends_with("budget") || path.ends_with("budget_lanes");
+  const bool budget =
+      path.ends_with("budget") || path.ends_with("budget_lanes") || path.ends_with("budget_kw");
   return absl::InvalidArgumentError(absl::StrCat(
       path,
       budget ? ": a budget is never staged" : ": this is the same for all users, so it cannot be staged",

@@ -8,6 +8,7 @@
 #include "tariff/admin/product_status.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/stored_form.h"
 
 namespace tariff {
@@ -94,11 +95,26 @@ double LanesOf(const wire::Policy& policy, const RegionSurvey& seen) {
   return lanes;
 }
 
-// One that is no cap grows with the hosts that start.
+double WeightedLanesOf(const wire::Policy& policy, const RegionSurvey& seen) {
+  double lanes = 0;
+  for (int hardware = 0; hardware < policy.classes_size(); ++hardware)
+    lanes +=
+        1.0 * seen.classes[hardware].hosts * policy.classes(hardware).lanes() * LaneWeight(policy, hardware);
+  return lanes;
+}
+
+double Weighted(const wire::Policy& policy, const RegionSurvey& seen, double RegionSurvey::Class::*lanes) {
+  double sum = 0;
+  for (int hardware = 0; hardware < policy.classes_size(); ++hardware)
+    sum += seen.classes[hardware].*lanes * LaneWeight(policy, hardware);
+  return sum;
+}
+
+// In weighted lanes. One that is no cap grows with the hosts that start.
 LaneTotals BudgetsNow(const Snapshot& snapshot, std::span<const RegionSurvey> surveys) {
   LaneTotals lanes;
   for (const RegionSurvey& seen : surveys)
-    lanes.fleet += lanes.regions.emplace_back(LanesOf(snapshot.policy(), seen));
+    lanes.fleet += lanes.regions.emplace_back(WeightedLanesOf(snapshot.policy(), seen));
   LaneTotals budgets = BudgetsFor(snapshot.policy(), lanes);
   for (int index = 0; index < std::ssize(surveys); ++index) {
     if (const auto cap = snapshot.RegionCap(index)) budgets.regions[index] = cap->lanes;
@@ -111,7 +127,7 @@ double GrantedNow(const Snapshot& snapshot, std::span<const RegionSurvey> survey
   double lanes = 0;
   for (int index = 0; const RegionSurvey& seen : surveys) {
     lanes += snapshot.plan().regions(index++).stranded();
-    for (const RegionSurvey::Class& hardware : seen.classes) lanes += hardware.allowance;
+    lanes += Weighted(snapshot.policy(), seen, &RegionSurvey::Class::allowance);
   }
   return lanes;
 }
@@ -129,7 +145,7 @@ Drains DrainsIn(const Snapshot& snapshot, int region, const RegionSurvey& seen) 
 }
 
 Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, const Status::Region& region,
-                           bool fleet_granted, bool fleet_spent) {
+                           double budget, bool fleet_granted, bool fleet_spent) {
   if (!seen.heard) return Status::UNKNOWN;
   const int index = *snapshot.FindRegion(region.name());
   const Drains drains = DrainsIn(snapshot, index, seen);
@@ -150,7 +166,9 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
   // Those that are not drained are not running.
   if (allowed == 0 && drains.lanes >= live_lanes) return Status::NO_HOSTS;
   Status::Limit cap = fleet_granted ? Status::FLEET_BUDGET : Status::ALLOWANCES;
-  if (allowed >= kGranted * region.budget()) cap = Status::REGION_BUDGET;
+  const double granted = Weighted(snapshot.policy(), seen, &RegionSurvey::Class::allowance);
+  const double spent = Weighted(snapshot.policy(), seen, &RegionSurvey::Class::spend);
+  if (granted >= kGranted * budget) cap = Status::REGION_BUDGET;
   if (allowed >= kGranted * snapshot.policy().host_budget() * (live_lanes - drains.lanes))
     cap = Status::HOST_BUDGET;
   const bool refuses = seen.traffic.refusals > 0;
@@ -158,11 +176,11 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
                           [](const PipelinePtr& it) { return it->pinned_depth().has_value(); }) &&
       !refuses)
     return Status::PIN;
-  if (region.spend() >= kSpent * allowed) return cap;
+  if (spent >= kSpent * granted) return cap;
   if (refuses) return RefusedFor(seen.traffic);
   if (seen.pressure > 0) return Status::PROCESSOR_TIME;
   if (floored) return Status::PRICE_FLOOR;
-  if (region.spend() >= kNearlySpent * allowed) return cap;
+  if (spent >= kNearlySpent * granted) return cap;
   // A spent fleet budget sets every region's price, also where the last plan left some allowance over.
   if (cap == Status::FLEET_BUDGET && fleet_spent) return cap;
   if (full_class) return Status::FULL_CLASS;
@@ -197,6 +215,41 @@ Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurve
     if (seen.routed[to] > 0) (*region.mutable_flows())[policy.regions(to).name()] = seen.routed[to];
   }
   return region;
+}
+
+// Restates budgets and spend as power, and as the same shares of the plain lanes, so that alerts and charts
+// which divide one by the other stay true.
+void AddPower(const Snapshot& snapshot, std::span<const RegionSurvey> surveys, Status& status) {
+  const wire::Policy& policy = snapshot.policy();
+  const double kw = KwOfALane(policy);
+  const auto restate = [&](auto& scope, double plain, double weighted, double price) {
+    scope.mutable_power()->set_budget_kw(scope.budget() * kw);
+    // A millisecond of a lane that draws a kilowatt is a joule.
+    scope.mutable_power()->set_joule_price(price / kw);
+    if (weighted == 0) return;
+    scope.set_budget(scope.budget() * plain / weighted);
+    if (scope.has_spend()) scope.set_spend(scope.power().spend_kw() / kw * plain / weighted);
+  };
+  Status::Power& fleet = *status.mutable_power();
+  double all_plain = 0;
+  double all_weighted = 0;
+  for (int index = 0; index < policy.regions_size(); ++index) {
+    Status::Region& region = *status.mutable_regions(index);
+    const double plain = LanesOf(policy, surveys[index]);
+    const double weighted = WeightedLanesOf(policy, surveys[index]);
+    all_plain += plain;
+    all_weighted += weighted;
+    region.mutable_power()->set_stranded_kw(region.stranded() * kw);
+    fleet.set_stranded_kw(fleet.stranded_kw() + region.power().stranded_kw());
+    if (weighted > 0) region.set_stranded(region.stranded() * plain / weighted);
+    if (region.has_spend()) {
+      region.mutable_power()->set_spend_kw(Weighted(policy, surveys[index], &RegionSurvey::Class::spend) *
+                                           kw);
+      fleet.set_spend_kw(fleet.spend_kw() + region.power().spend_kw());
+    }
+    restate(region, plain, weighted, snapshot.plan().regions(index).budget_price());
+  }
+  restate(status, all_plain, all_weighted, snapshot.plan().budget_price());
 }
 
 void NameEjectedHosts(const FleetView& view, Status& status) {
@@ -259,10 +312,14 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   if (std::ranges::any_of(surveys, &RegionSurvey::live_gateways) ||
       std::ranges::none_of(status.regions(), is_silent))
     *status.mutable_traffic() = SumTraffic(surveys, policy.deadline_ms());
-  const bool fleet_spent = status.spend() >= kSpent * budgets.fleet;
+  double spent = 0;
+  for (const RegionSurvey& seen : surveys) spent += Weighted(policy, seen, &RegionSurvey::Class::spend);
+  const bool fleet_spent = spent >= kSpent * budgets.fleet;
+  if (StatesWatts(policy)) AddPower(snapshot, surveys, status);
   for (int index = 0; index < policy.regions_size(); ++index) {
     Status::Region& region = *status.mutable_regions(index);
-    const Status::Limit limit = BindingLimit(snapshot, surveys[index], region, fleet_granted, fleet_spent);
+    const Status::Limit limit =
+        BindingLimit(snapshot, surveys[index], region, budgets.regions[index], fleet_granted, fleet_spent);
     const bool spare = limit == Status::DEMAND || limit == Status::DISABLED_SCORERS ||
                        limit == Status::FULL_CLASS || limit == Status::SCARCE_MODEL;
     region.set_limit(spare && view.change_age < kSettling ? Status::SETTLING : limit);
@@ -272,7 +329,7 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   status.mutable_drained()->MergeFrom(policy.unlisted_drains());
   *status.mutable_price_floors() = policy.price_floors();
   for (const wire::Policy::PowerCap& cap : policy.power_caps())
-    (*status.add_power_caps() = cap).set_lanes(tariff::LanesOf(policy, cap));
+    StateAmount(policy, tariff::LanesOf(policy, cap), *status.add_power_caps() = cap);
   AddProducts(snapshot, view, status);
   NameSlowHosts(view, status);
   NameEjectedHosts(view, status);

@@ -84,14 +84,29 @@ std::string DescribeTraffic(const Status& status) {
                          partial ? ", at the gateways that report" : "");
 }
 
+// The fleet's or a region's figures, in the unit that its budget counts.
+struct Account {
+  template <class Scope>
+  explicit Account(const Scope& of)
+      : spend(of.has_power() ? of.power().spend_kw() : of.spend()),
+        budget(of.has_power() ? of.power().budget_kw() : of.budget()),
+        unit(of.has_power() ? "kW" : "lanes") {}
+
+  double spend;
+  double budget;
+  const char* unit;
+};
+
 std::string DescribeSpend(const Status& status) {
   const bool partial =
       status.has_spend() && std::ranges::any_of(status.regions(), &Status::Region::unknown_hosts);
+  const Account account(status);
+  const double joule = status.power().joule_price();
   return absl::StrFormat(
-      "spends %s%s of %s lanes (%s), price %s", partial ? "at least " : "",
-      IfKnown(status.has_spend(), Lanes(status.spend())), Lanes(status.budget()),
-      AndMore(partial, IfKnown(status.has_spend(), Used(status, status.spend(), status.budget()))),
-      Figure(status.price()));
+      "spends %s%s of %s %s (%s), price %s%s", partial ? "at least " : "",
+      IfKnown(status.has_spend(), Lanes(account.spend)), Lanes(account.budget), account.unit,
+      AndMore(partial, IfKnown(status.has_spend(), Used(status, account.spend, account.budget))),
+      Figure(status.price()), joule > 0 ? ", and " + Figure(joule) + " a joule" : "");
 }
 
 std::string DescribeHealth(const Status& status) {
@@ -107,7 +122,8 @@ std::string LiveHosts(const Hosts& of) {
 }
 
 std::string DescribeCap(const wire::Policy::PowerCap& cap) {
-  return absl::StrCat(cap.name(), ": ", Lanes(cap.lanes()), " lanes for ",
+  return absl::StrCat(cap.name(), ": ",
+                      cap.has_kw() ? Lanes(cap.kw()) + " kW" : Lanes(cap.lanes()) + " lanes", " for ",
                       cap.region().empty() ? "the fleet" : cap.region(),
                       cap.start() != 0 ? " from " + FormatTime(cap.start()) : "",
                       cap.end() != 0 ? " until " + FormatTime(cap.end()) : "");
@@ -166,7 +182,8 @@ std::string Heading(const Status& status) {
                                    region.name(), ": they do not report")});
     if (region.stranded() > 0)
       rows.push_back(
-          {"Stranded", Lanes(region.stranded()) + " lanes, which silent hosts in " + region.name() +
+          {"Stranded", Lanes(region.has_power() ? region.power().stranded_kw() : region.stranded()) + " " +
+                           Account(region).unit + ", which silent hosts in " + region.name() +
                            " may be spending; if they have stopped for good, `tariff retire` frees that"});
   }
   for (const auto& cap : status.power_caps()) rows.push_back({"Cap", DescribeCap(cap)});
@@ -186,8 +203,9 @@ std::string Heading(const Status& status) {
 }
 
 std::string Regions(const Status& status) {
-  std::vector<Row> rows = {{"REGION", "IN FORCE", "HOSTS", "SPEND", "BUDGET", "USED", "PRICE", "ANSWERS/S",
-                            "REFUSALS/S", "ABROAD", "BOUND BY"}};
+  const std::string unit = status.has_power() ? " KW" : "";
+  std::vector<Row> rows = {{"REGION", "IN FORCE", "HOSTS", "SPEND" + unit, "BUDGET" + unit, "USED", "PRICE",
+                            "ANSWERS/S", "REFUSALS/S", "ABROAD", "BOUND BY"}};
   for (const auto& region : status.regions()) {
     double all = 0;
     double abroad = 0;
@@ -201,10 +219,11 @@ std::string Regions(const Status& status) {
     const auto of_gateways = [&](double rate) {
       return AndMore(region.silent_gateways() > 0, IfKnown(region.has_traffic(), Fixed(rate, 0)));
     };
-    rows.push_back({region.name(), DescribeVersion(region), LiveHosts(region),
-                    of_hosts(Lanes(region.spend())), Lanes(region.budget()),
-                    of_hosts(Used(status, region.spend(), region.budget())), Figure(region.price()),
-                    of_gateways(region.traffic().answers()), of_gateways(region.traffic().refusals()),
+    const Account account(region);
+    rows.push_back({region.name(), DescribeVersion(region), LiveHosts(region), of_hosts(Lanes(account.spend)),
+                    Lanes(account.budget), of_hosts(Used(status, account.spend, account.budget)),
+                    Figure(region.price()), of_gateways(region.traffic().answers()),
+                    of_gateways(region.traffic().refusals()),
                     IfKnown(region.has_traffic() && region.silent_gateways() == 0, Percent(abroad, all)),
                     Words(Status::Limit_Name(region.limit()))});
   }

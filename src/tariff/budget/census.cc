@@ -22,6 +22,7 @@ uint64_t Excess(uint64_t amount, uint64_t over) { return amount - std::min(amoun
 
 Census::Census(Time now, const wire::Census& stored)
     : unnamed_{stored.lanes(), now},
+      unnamed_classes_(ClassesOf(stored)),
       stored_in_{stored.version()},
       counted_(stored.version() != 0),
       most_matchers_(stored.most_matchers()),
@@ -43,9 +44,15 @@ void Census::Note(Time now, const Attendance::Matcher& matcher) {
 void Census::Note(Time now, const Attendance::Host& host) {
   const auto [known, added] = hosts_.try_emplace(host.process, Node{host.lanes, now});
   if (host.presence == kHeard) known->second = {host.lanes, now, true, host.first_version};
+  known->second.hardware = host.hardware;
   // A host that has yet to get a version stands for none of the stored ones.
-  if (added && host.first_version != Version{} && host.first_version < stored_in_)
+  if (added && host.first_version != Version{} && host.first_version < stored_in_) {
     unnamed_.lanes = Excess(unnamed_.lanes, host.lanes);
+    uint64_t& own = unnamed_classes_[known->second.hardware];
+    const uint64_t elsewhere = Excess(host.lanes, own);
+    own = Excess(own, host.lanes);
+    unnamed_classes_[""] = Excess(unnamed_classes_[""], elsewhere);
+  }
   first_joined_ = std::min(first_joined_, host.first_version);
   last_joined_ = std::max(last_joined_, host.first_version);
 }
@@ -194,6 +201,30 @@ uint64_t Census::SilentLanes() const {
   return Excess(counted_ ? lanes_ : std::max(lanes_, basis_.expected_lanes), heard_lanes_);
 }
 
+ClassLanes Census::Classes(bool with_heard) const {
+  ClassLanes classes;
+  for (const auto& [hardware, lanes] : unnamed_classes_) classes[hardware] = std::min(lanes, unnamed_.lanes);
+  for (const auto& [process, host] : hosts_)
+    classes[host.hardware] += with_heard || !host.heard ? host.lanes : 0;
+  return classes;
+}
+
+bool Census::UpdateClasses(wire::Census& row) const {
+  ClassLanes before = ClassesOf(row);
+  row.clear_classes();
+  if (!basis_.weighted) return false;
+  ClassLanes silent = SilentClasses();
+  bool grown = false;
+  for (const auto& [hardware, lanes] : Classes(/*with_heard=*/true)) {
+    if (lanes == 0) continue;
+    grown |= lanes - silent[hardware] > before[hardware];
+    wire::Census::ClassLanes& listed = *row.add_classes();
+    listed.set_hardware(hardware);
+    listed.set_lanes(lanes);
+  }
+  return grown;
+}
+
 uint64_t Census::UnconfirmedLanes() const {
   return confirmed_ < basis_.change && (MissesMatchers() || (!counted_ && !heard())) ? SilentLanes() : 0;
 }
@@ -225,6 +256,7 @@ Census::News Census::Update(Version next, wire::Census& row) const {
     listed.set_name(name);
     listed.set_lanes(static_cast<uint32_t>(matcher.lanes));
   }
+  const bool class_grown = UpdateClasses(row);
   row.set_lanes(lanes_);
   row.set_most_matchers(most_matchers_);
   row.set_most_lanes(most_lanes_);
@@ -237,7 +269,7 @@ Census::News Census::Update(Version next, wire::Census& row) const {
   if (all_listed_) row.set_version(Number(next));
   constexpr auto kName = &wire::Census::Matcher::name;
   const bool same_nodes = std::ranges::equal(row.matchers(), before.matchers(), {}, kName, kName) &&
-                          most_lanes_ == before.most_lanes();
+                          most_lanes_ == before.most_lanes() && !class_grown;
   // Hosts that have been replaced can spend only beside a silent matcher.
   const bool covered = lanes_ <= before.lanes() || !MissesMatchers();
   return same_nodes && covered && !wanted_urgently_ && row.cut() == before.cut() &&

@@ -3,10 +3,12 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
+#include "tariff/budget/class_lanes.h"
 #include "tariff/budget/terms.h"
 #include "tariff/wire/state.pb.h"
 
@@ -28,6 +30,8 @@ struct Attendance {
     Presence presence = Presence::kHeard;
     Version first_version{};
     uint32_t lanes = 0;
+    // A name in the planner's version, or empty.
+    std::string_view hardware{};
   };
 
   std::vector<Matcher> matchers;
@@ -51,6 +55,8 @@ class Census {
     Version generation{};
     // The end of the planner's last stall, in which it may have missed a silence.
     Time resumed_at = kLongAgo;
+    // The classes state watts, so the row says whose its lanes are.
+    bool weighted = false;
   };
   enum class News { kNone, kCanWait, kUrgent };
 
@@ -62,6 +68,10 @@ class Census {
   uint64_t UnconfirmedLanes() const;
   // The same after a restore that left the census in doubt. Infinite if a matcher of the region is silent.
   double DoubtedLanes() const;
+  // The most of either that each class has, apart from hosts that are only expected.
+  ClassLanes SilentClasses() const { return Classes(/*with_heard=*/false); }
+  // Whether hosts count that the policy expects, and that it has never heard.
+  bool CountsExpected() const { return !counted_ || basis_.doubted_lanes; }
   uint64_t heard_lanes() const { return heard_lanes_; }
   bool MissesMatchers() const { return heard_matchers_ < matchers_.size(); }
   bool heard() const { return heard_matchers_ > 0; }
@@ -79,6 +89,7 @@ class Census {
     Time generation_from = kLongAgo;
     // Another matcher fell silent with it, as when the coordinators are lost.
     bool accompanied = false;
+    std::string hardware{};
   };
 
   void Note(Time now, const Attendance::Matcher& matcher);
@@ -90,6 +101,9 @@ class Census {
   void DropReplaced(Time now);
   void WantGeneration(Time now);
   uint64_t SilentLanes() const;
+  ClassLanes Classes(bool with_heard) const;
+  // Returns whether a class has more hosts at work than the row had.
+  bool UpdateClasses(wire::Census& row) const;
 
   std::map<std::string, Node> matchers_;
   // By process.
@@ -98,6 +112,8 @@ class Census {
   absl::flat_hash_set<uint64_t> left_;
   // Those of the stored lanes whose hosts this planner has not heard. They all began before `stored_in_`.
   Node unnamed_;
+  // The most of those that each class has.
+  ClassLanes unnamed_classes_;
   Version stored_in_;
   // Until then, the expected hosts count too.
   bool counted_;

@@ -88,7 +88,7 @@ Giver::Giver(Time now, Office office, wire::CapId cap, double lanes, const wire:
 void Giver::Stretch(Time now) {
   double hosts = 0;
   for (const auto& [matcher, account] : accounts_)
-    hosts += account.Live(now) ? account.lanes + account.waiting : 0;
+    hosts += account.Live(now) ? account.Weighted(account.lanes + account.waiting) : 0;
   const double room = kMostStretched * (lanes_ - Withheld(now));
   filled_.Add(now, hosts > 0 && hosts < room ? hosts / room : 1, now + kElection);
   stretch_ = 1 / filled_.At(now);
@@ -279,11 +279,12 @@ std::vector<Giver::Bidder> Giver::Bidders(Time now) const {
   std::vector<Bidder> bidders;
   for (const auto& [matcher, account] : accounts_) {
     if (!account.Live(now)) continue;
-    const double most = Within(account.last.most(), account.lanes + account.waiting);
-    const double reach = stretch_ > 1 ? account.lanes : HUGE_VAL;
+    const double most = Within(account.last.most(), account.Weighted(account.lanes + account.waiting));
+    const double reach = stretch_ > 1 ? account.Weighted(account.lanes) : HUGE_VAL;
     const auto in_lanes = [&](double share) { return std::min(share * lanes_ / stretch_, reach); };
-    bidders.push_back({matcher, account.region, Within(account.last.need(), account.lanes + account.waiting),
-                       most, in_lanes(account.floor.At(now)), in_lanes(account.Count(now))});
+    bidders.push_back({matcher, account.region,
+                       Within(account.last.need(), account.Weighted(account.lanes + account.waiting)), most,
+                       in_lanes(account.floor.At(now)), in_lanes(account.Count(now))});
   }
   return bidders;
 }
@@ -409,7 +410,7 @@ void Giver::MakeUp(Time now, bool stuck) {
     const double held =
         ((stuck ? account.Count(now) : account.aimed_lease) - account.WithSilentHeirs(now)) * lanes_;
     if (!account.Live(now) || held <= 0) continue;
-    const double need = Within(account.last.need(), account.lanes + account.waiting);
+    const double need = Within(account.last.need(), account.Weighted(account.lanes + account.waiting));
     live.push_back(&account);
     baselines += claims.emplace_back(Claim{held, std::min(held, kHeadroom * need), held}).least;
   }

@@ -209,6 +209,10 @@ class Giver {
     void CountWaiting();
     void Admit(Time now, uint64_t serial, bool only_admitted);
     double Leaving(Time now) const { return now < left_at ? leaving : 0; }
+    // So many lanes of its hosts, weighted as they are on average. No bound rests on that.
+    double Weighted(double plain) const {
+      return plain * (last.has_lane_weight() ? Within(last.lane_weight(), 1) : 1);
+    }
     void Leave(Time now, double host_lanes, const wire::Holding& finder);
   };
 

@@ -11,7 +11,8 @@ Heir::Heir(Time since, Lender::Identity owner) : lender_(since, std::move(owner)
   lender_.LendOnly(since, 0, 0);
 }
 
-void Heir::OnSession(Time now, const wire::Session& message, uint64_t stay, uint32_t self, Time cut) {
+void Heir::OnSession(Time now, const wire::Session& message, std::string_view hardware, uint64_t stay,
+                     uint32_t self, Time cut) {
   const bool arrives = !Knows(stay);
   Lodger& lodger = lodgers_[stay];
   if (message.owner().empty() && std::exchange(lodger.session, message.id()) == 0) update_at_ = now;
@@ -47,7 +48,7 @@ void Heir::OnSession(Time now, const wire::Session& message, uint64_t stay, uint
   needed_until_ = std::max(needed_until_, now + kSilence);
   if (now >= lodger.present_until) update_at_ = now;
   lodger.present_until = std::max(lodger.present_until, SentAfter(now, message) + kSilence);
-  if (lodger.state == State::kLodging) lender_.OnSession(now, session);
+  if (lodger.state == State::kLodging) lender_.OnSession(now, session, hardware);
 }
 
 wire::Deposit Heir::Deposit(Time now, uint64_t stay) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "tariff/budget/lender.h"
@@ -28,7 +29,8 @@ class Heir {
   bool Ended(Time now) const { return now >= needed_until_ + kFloorTerm; }
 
   // Takes the host in if its wills name `self`, and were deposited after `cut`.
-  void OnSession(Time now, const wire::Session& message, uint64_t stay, uint32_t self, Time cut);
+  void OnSession(Time now, const wire::Session& message, std::string_view hardware, uint64_t stay,
+                 uint32_t self, Time cut);
   bool Knows(uint64_t stay) const { return lodgers_.contains(stay); }
   // Whether that id is a stay's, and no session's.
   bool Lodges(uint64_t id) const { return Knows(id) && lodgers_.at(id).session != id; }

@@ -37,6 +37,15 @@ void Lender::OnVersion(Time now, const Caps& caps, Duration longest) {
   has_version_ = true;
   if ((longest > kUsualSublease) != (longest_ > kUsualSublease)) unusual_changed_at_ = now;
   longest_ = std::min(longest, kLongestSublease);
+  if (weights_ != caps.weights) {
+    // Running subleases count at the new weights, so none rises until they all fit.
+    weights_ = caps.weights;
+    for (auto& [id, session] : sessions_) {
+      const double before = std::exchange(session.lane_weight, WeightOf(weights_, session.hardware));
+      session.weight *= session.lane_weight / before;
+    }
+    holdings_at_ = now;
+  }
   for (size_t s = 0; s < kScopes; ++s) {
     const std::optional<Cap>& cap = s == 0 ? caps.region : caps.fleet;
     Scope& scope = scopes_[s];
@@ -159,11 +168,11 @@ double Lender::Floor(Time now, const wire::CapId& cap) const {
   return s ? scopes_[*s].holder->Floor(now) : 0;
 }
 
-double Lender::EvenPart(uint64_t session) const {
+double Lender::EvenPart(uint64_t session, double pool) const {
   const auto known = sessions_.find(session);
-  return known == sessions_.end()
-             ? 0
-             : Within(known->second.lanes / std::max(scopes_[0].present, scopes_[1].present), 1);
+  if (known == sessions_.end()) return 0;
+  const double present = std::max(scopes_[0].present_weight, scopes_[1].present_weight);
+  return pool * Within(known->second.lanes / present, 1 / known->second.lane_weight);
 }
 
 double Lender::Reach(Time now, uint64_t id, const Session& session) const {
@@ -179,11 +188,11 @@ double Lender::Reach(Time now, uint64_t id, const Session& session) const {
                               : alone
                                   ? scope.brought_per_lane
                                   : Within(bequest_.shares[s].now / bequest_.lanes, scope.brought_per_lane);
-      limit = std::min(limit, per_lane * scope.lanes * session.lanes);
+      limit = std::min(limit, per_lane * scope.lanes * session.lanes / session.lane_weight);
       if (guest) continue;
     }
     if (!session.admitted[s] || !scope.estate->MayLend(id)) return 0;
-    limit = std::min(limit, scope.holder->per_lane() * scope.lanes * session.lanes);
+    limit = std::min(limit, scope.holder->per_lane() * scope.lanes * session.lanes / session.lane_weight);
   }
   return limit;
 }
@@ -257,11 +266,14 @@ void Lender::Update(Time now) {
   if (now < update_at_) return;
   UpdateEstates(now);
   double most = 0;
-  for (Scope& scope : scopes_) scope.present = scope.lately = 0;
+  for (Scope& scope : scopes_) scope.present = scope.lately = scope.present_weight = 0;
   for (const auto& [id, session] : sessions_) {
-    most += session.most;
+    most += session.most * session.lane_weight;
     for (size_t s = 0; s < kScopes; ++s) {
-      if (session.admitted[s] && now < session.present_until) scopes_[s].present += session.lanes;
+      if (session.admitted[s] && now < session.present_until) {
+        scopes_[s].present += session.lanes;
+        scopes_[s].present_weight += session.lanes * session.lane_weight;
+      }
       if (session.admitted[s] && now < CountsUntil(session)) scopes_[s].lately += session.lanes;
     }
   }
@@ -286,8 +298,9 @@ void Lender::Update(Time now) {
   std::vector<Claim> claims;
   claims.reserve(sessions_.size());
   for (const auto& [id, session] : sessions_)
-    claims.push_back({session.weight, 0, Within(session.most, Reach(now, id, session))});
-  const std::vector<double> aims = Divide(std::min(pool, ceiling_), claims);
+    claims.push_back(
+        {session.weight, 0, Within(session.most, Reach(now, id, session)) * session.lane_weight});
+  std::vector<double> aims = Divide(std::min(pool, ceiling_), claims);
   const double lent = std::reduce(aims.begin(), aims.end());
   baselines_only_ = 0;
   for (const Scope& scope : scopes_) {
@@ -306,10 +319,11 @@ void Lender::Update(Time now) {
   double wanted = 0;
   auto aim = aims.begin();
   for (auto& [id, session] : sessions_) {
+    *aim /= session.lane_weight;
     session.part = std::min(session.part, *aim);
     const double count = std::max(session.part, session.leased.At(now));
-    room -= count;
-    wanted += std::max(0.0, *aim++ - count);
+    room -= count * session.lane_weight;
+    wanted += std::max(0.0, *aim++ - count) * session.lane_weight;
     const Time ends = now < session.escrow_until ? session.escrow_until : EndOf(now, id, session);
     if (now < session.present_until) update_at_ = std::min(update_at_, session.present_until);
     if (now < CountsUntil(session)) update_at_ = std::min(update_at_, CountsUntil(session));
@@ -353,8 +367,8 @@ wire::Sublease Lender::Lease(Time now, uint64_t session, Duration length) {
   lease.set_session(session);
   lease.set_lanes(host.part);
   lease.set_until_us(host.until_us);
-  lease.set_region_cap(static_cast<float>(scopes_[0].lanes));
-  lease.set_fleet_cap(static_cast<float>(scopes_[1].lanes));
+  lease.set_region_cap(static_cast<float>(scopes_[0].lanes / host.lane_weight));
+  lease.set_fleet_cap(static_cast<float>(scopes_[1].lanes / host.lane_weight));
   lease.set_rise(host.rise);
   lease.set_baselines_only(static_cast<float>(baselines_only_));
   lease.set_least(std::min(host.part, host.lanes - host.shortfall.At(now)));
@@ -389,7 +403,7 @@ void Lender::OnEscrow(Time now, uint64_t id, Session& session, const wire::Escro
   if (escrow.usual_subleases()) predecessors_longest_ = std::min(predecessors_longest_, kUsualSublease);
 }
 
-void Lender::OnSession(Time now, const wire::Session& message) {
+void Lender::OnSession(Time now, const wire::Session& message, std::string_view hardware) {
   OnEnded(now, message);
   Update(now);
   if (message.last() && !sessions_.contains(message.id())) return;
@@ -405,6 +419,8 @@ void Lender::OnSession(Time now, const wire::Session& message) {
   }
   if (added) {
     session.lanes = message.lanes();
+    session.hardware = hardware;
+    session.lane_weight = WeightOf(weights_, hardware);
     session.listed_in = holdings_ + 1;
     session.leaving_until =
         now + NoShorter(kLeaving) - NoLonger(std::clamp(Duration(message.elsewhere_us()), {}, kLeaving));
@@ -574,26 +590,31 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
   double silent_lanes = 0;
   double admitted_lanes = 0;
   double leased = 0;
+  double all_lanes = 0;
+  double all_weight = 0;
   for (const auto& [id, session] : sessions_) {
+    all_lanes += session.lanes;
+    all_weight += session.lanes * session.lane_weight;
     holding.mutable_held()->set_floor(std::max(holding.held().floor(), session.escrowed[scope].At(now)));
     if (session.Silent()) {
       silent_floor = std::max(silent_floor, session.escrowed[scope].At(now));
-      silent_lanes += session.lanes;
+      silent_lanes += session.lanes * session.lane_weight;
     }
     if (session.most > 0 && now < session.present_until)
       holding.set_fit_lanes(holding.fit_lanes() + session.lanes);
     if (session.admitted[scope]) {
       admitted_lanes += session.lanes;
-      leased += session.leased.At(now);
+      leased += session.leased.At(now) * session.lane_weight;
     }
     leaving_until = std::max(leaving_until, session.leaving_until);
     holding.add_sessions(id);
     holding.add_lanes(session.lanes);
     holding.add_admitted(session.admitted[scope]);
     holding.add_current(session.epoch == holding.epoch());
-    holding.set_most(holding.most() + Within(session.most, session.lanes));
+    holding.set_most(holding.most() + Within(session.most, session.lanes) * session.lane_weight);
     if (!session.admitted[scope]) holding.mutable_ended()->Add(session.ended.begin(), session.ended.end());
   }
+  if (all_weight < all_lanes) holding.set_lane_weight(all_weight / all_lanes);
   // Rule 12. Subleases may still rest on the presence of hosts that it no longer lists.
   if (now >= inherited_until_)
     holding.mutable_held()->set_spread(

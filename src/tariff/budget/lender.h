@@ -6,9 +6,11 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
+#include "tariff/budget/class_lanes.h"
 #include "tariff/budget/estate.h"
 #include "tariff/budget/holder.h"
 
@@ -25,6 +27,7 @@ struct Cap {
 struct Caps {
   std::optional<Cap> region;
   std::optional<Cap> fleet;
+  LaneWeights weights{};
 };
 
 // By the matcher's clock, times before which a host's message was not sent, and its escrow not deposited.
@@ -33,7 +36,7 @@ Time DateOf(Time now, const wire::Session& message, const wire::Escrow& escrow);
 
 // A matcher's budget. It holds a share of each cap, and sets a part of the tighter one aside for each host.
 // Those parts, or the hosts' running subleases where they are more, never sum to more than it shows the
-// planner.
+// planner. Caps, the pool and the need are in weighted lanes, and one host's amounts are in plain ones.
 class Lender {
  public:
   struct Identity {
@@ -91,7 +94,7 @@ class Lender {
   void Close(Time now);
   bool Closed(Time now) const;
 
-  void OnSession(Time now, const wire::Session& message);
+  void OnSession(Time now, const wire::Session& message, std::string_view hardware = {});
   bool Knows(uint64_t session) const { return sessions_.contains(session); }
   // What the host is to keep in escrow.
   wire::Deposit Deposit(Time now, uint64_t session);
@@ -131,8 +134,8 @@ class Lender {
   Time leased_until() const { return leased_until_; }
   // At the last update, running subleases took more than the pool.
   bool overdrawn() const { return overdrawn_; }
-  // The host's part of the lanes that are present.
-  double EvenPart(uint64_t session) const;
+  // The host's lanes, if all that are present shared `pool` evenly.
+  double EvenPart(uint64_t session, double pool) const;
   double Floor(Time now, const wire::CapId& cap) const;
 
   // Call Update and Holdings then. Any other call may move it.
@@ -165,10 +168,15 @@ class Lender {
     double present = 0;
     // The same, with those that still count towards a lease.
     double lately = 0;
+    // `present`, in weighted lanes.
+    double present_weight = 0;
     Closing closing;
   };
   struct Session {
     uint32_t lanes = 0;
+    // Its host's class, and that one's weight in the matcher's version.
+    std::string hardware;
+    double lane_weight = 1;
     // Its last message, by each clock.
     Time heard_at = kLongAgo;
     int64_t sent_us = 0;
@@ -248,6 +256,7 @@ class Lender {
   Time unusual_changed_at_ = kLongAgo;
   bool has_version_ = false;
   std::array<Scope, kScopes> scopes_;
+  LaneWeights weights_;
   std::map<uint64_t, Session> sessions_;
   double ceiling_ = std::numeric_limits<double>::infinity();
   std::optional<std::pair<double, double>> portion_;

@@ -103,11 +103,13 @@ Heir& Lenders::HeirFor(Time now, const std::string& owner, uint64_t stay, const 
   return heir;
 }
 
-std::optional<wire::Deposit> Lenders::OnSession(Time now, const wire::Session& message) {
+std::optional<wire::Deposit> Lenders::OnSession(Time now, const wire::Session& message,
+                                                std::string_view hardware) {
   const auto take_in = [&](const std::string& owner, uint64_t stay) -> Heir& {
     Heir& heir = HeirFor(now, owner, stay, message);
     const auto cut = cuts_.find(owner);
-    heir.OnSession(now, message, stay, HeirId(identity_.name), cut != cuts_.end() ? cut->second : started_);
+    heir.OnSession(now, message, hardware, stay, HeirId(identity_.name),
+                   cut != cuts_.end() ? cut->second : started_);
     return heir;
   };
   if (!message.owner().empty()) {
@@ -125,7 +127,7 @@ std::optional<wire::Deposit> Lenders::OnSession(Time now, const wire::Session& m
     if (arrives || known) take_in(ended.matcher(), ended.lodging());
   }
   OnEnded(now, message);
-  own_.OnSession(now, message);
+  own_.OnSession(now, message, hardware);
   return std::nullopt;
 }
 
@@ -158,7 +160,7 @@ double Lenders::Reach(Time now, uint64_t session) const {
   const double reach = lender.Reach(now, session);
   if (heirs_.empty()) return reach;
   const double pool = lender.Pool(now);
-  return pool < Pool(now) ? std::min(reach, pool * lender.EvenPart(session)) : reach;
+  return pool < Pool(now) ? std::min(reach, lender.EvenPart(session, pool)) : reach;
 }
 
 Time Lenders::NextWake() const {

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "tariff/budget/heir.h"
@@ -31,7 +32,8 @@ class Lenders {
   void OnGrant(Time now, const wire::Grant& grant);
 
   // Returns the answer to a lodger that checks out.
-  std::optional<wire::Deposit> OnSession(Time now, const wire::Session& message);
+  std::optional<wire::Deposit> OnSession(Time now, const wire::Session& message,
+                                         std::string_view hardware = {});
   void OnEnded(Time now, const wire::Session& message);
   wire::Deposit Deposit(Time now, uint64_t session);
   void Aim(Time now, uint64_t session, double weight, double most);

@@ -106,7 +106,7 @@ std::vector<double> Loads(const Supply& supply, std::span<const Baselines> basel
     for (const size_t scope : {static_cast<size_t>(seller.region), fleet}) {
       const double need = LanesOn(seller, baselines[scope]);
       if (need == 0) continue;
-      granted[scope] += lanes;
+      granted[scope] += lanes * seller.weight;
       served[scope] += lanes / need * budgets[scope];
     }
   }
@@ -117,7 +117,7 @@ std::vector<double> Loads(const Supply& supply, std::span<const Baselines> basel
   return loads;
 }
 
-// `live` is by region.
+// `live` is by region. Requests are taken to spread by plain lanes, since few would go where lanes draw most.
 std::vector<Origin> Origins(const Snapshot& snapshot, std::span<const Bid> bids, const Supply& supply,
                             std::span<const double> live) {
   // By entry region, and how many regions are within either reach.
@@ -142,7 +142,7 @@ std::vector<Origin> Origins(const Snapshot& snapshot, std::span<const Bid> bids,
     for (const Seller& seller : supply.sellers) {
       if (seller.live_lanes > 0)
         origin.needs[seller.region] +=
-            seller.live_lanes / live[seller.region] * LanesOn(seller, group.second);
+            seller.live_lanes / live[seller.region] * LanesOn(seller, group.second) * seller.weight;
     }
   }
   return origins;
@@ -152,7 +152,7 @@ std::vector<Origin> Origins(const Snapshot& snapshot, std::span<const Bid> bids,
 std::vector<double> PresentLanes(const Supply& supply) {
   std::vector<double> lanes(supply.budgets.regions.size());
   for (const Lot& lot : supply.lots)
-    lanes[supply.sellers[lot.seller].region] += lot.live_lanes * lot.allowance;
+    lanes[supply.sellers[lot.seller].region] += supply.WeightedLanes(lot) * lot.allowance;
   return lanes;
 }
 
@@ -173,14 +173,25 @@ void MakeRoomForTheUnfunded(std::span<const double> granted, Supply& supply) {
   double lacking = 0;
   double movable = 0;
   for (const Lot& lot : supply.lots) {
-    if (granted[supply.sellers[lot.seller].region] == 0) lacking += Lowest(lot) * lot.live_lanes;
-    movable += lot.allowance * lot.live_lanes;
+    if (granted[supply.sellers[lot.seller].region] == 0) lacking += Lowest(lot) * supply.WeightedLanes(lot);
+    movable += lot.allowance * supply.WeightedLanes(lot);
   }
   if (lacking == 0 || lacking >= movable) return;
   for (size_t region = 0; region < granted.size(); ++region) {
     if (granted[region] > 0)
       supply.reserves[region] = std::min(supply.reserves[region], granted[region] * (1 - lacking / movable));
   }
+}
+
+// Turns a mean price of a lane into that of a weighted lane.
+double PerWeight(const Supply& supply, double price) {
+  double plain = 0;
+  double weighted = 0;
+  for (const Lot& lot : supply.lots) {
+    plain += lot.live_lanes;
+    weighted += supply.WeightedLanes(lot);
+  }
+  return weighted > 0 ? price * (plain / weighted) : price;
 }
 
 }  // namespace
@@ -264,21 +275,25 @@ std::vector<BaselineSource> BaselineSources(const Snapshot& snapshot, const Supp
   std::vector<BaselineSource> sources;
   for (const Seller& seller : supply.sellers) {
     const double need = LanesOn(seller, work);
-    sources.push_back({seller.region, most[sources.size()], need > 0 ? rate / need : 0});
+    sources.push_back({seller.region, most[sources.size()], need > 0 ? rate / need : 0, seller.weight});
   }
   return sources;
 }
 
 Division Divide(const Supply& supply, std::span<const double> prices, double usual_price) {
+  usual_price = PerWeight(supply, usual_price);
   const double friction = kFriction * usual_price;
   const double stiffness = kStiffness * usual_price;
+  std::vector<double> merits(prices.size());
+  for (size_t seller = 0; seller < prices.size(); ++seller)
+    merits[seller] = prices[seller] / supply.sellers[seller].weight;
   const auto allowance_at = [&](const Lot& lot, double threshold) {
-    const double gap = prices[lot.seller] - threshold;
+    const double gap = merits[lot.seller] - threshold;
     const double move = (gap > 0 ? gap : std::min(0.0, gap + friction)) / stiffness;
     return std::clamp(lot.allowance + move, Lowest(lot), lot.most);
   };
   const auto region_of = [&](const Lot& lot) { return supply.sellers[lot.seller].region; };
-  const double high = (prices.empty() ? 0 : std::ranges::max(prices)) + friction + stiffness;
+  const double high = (merits.empty() ? 0 : std::ranges::max(merits)) + friction + stiffness;
 
   // By region: the thresholds at which it takes its whole budget, and just its reserve.
   std::vector<std::pair<double, double>> ranges;
@@ -286,7 +301,7 @@ Division Divide(const Supply& supply, std::span<const double> prices, double usu
     const auto lanes_at = [&](double threshold) {
       double lanes = 0;
       for (const Lot& lot : supply.lots) {
-        if (region_of(lot) == region) lanes += lot.live_lanes * allowance_at(lot, threshold);
+        if (region_of(lot) == region) lanes += supply.WeightedLanes(lot) * allowance_at(lot, threshold);
       }
       return lanes;
     };
@@ -303,7 +318,7 @@ Division Divide(const Supply& supply, std::span<const double> prices, double usu
   Division division;
   division.fleet_price = Threshold(supply.budgets.fleet, -stiffness, high, [&](double at) {
     double lanes = 0;
-    for (const Lot& lot : supply.lots) lanes += lot.live_lanes * under_both(lot, at);
+    for (const Lot& lot : supply.lots) lanes += supply.WeightedLanes(lot) * under_both(lot, at);
     return lanes;
   });
   for (int region = 0; region < std::ssize(ranges); ++region) {
@@ -312,8 +327,9 @@ Division Divide(const Supply& supply, std::span<const double> prices, double usu
   for (const Lot& lot : supply.lots) {
     const double allowance = division.allowances.emplace_back(under_both(lot, division.fleet_price));
     const double move = allowance - lot.allowance;
-    division.value += lot.live_lanes * prices[lot.seller] * allowance -
-                      lot.live_lanes * (stiffness * move * move / 2 + friction * std::max(0.0, -move));
+    division.value +=
+        lot.live_lanes * prices[lot.seller] * allowance -
+        supply.WeightedLanes(lot) * (stiffness * move * move / 2 + friction * std::max(0.0, -move));
   }
   return division;
 }
@@ -330,6 +346,7 @@ void CloseOrOpen(const Division& division, Supply& supply) {
 Response ResponseOf(const Supply& supply, const Division& division, double usual_price) {
   const size_t sellers = supply.sellers.size();
   const size_t fleet = division.region_prices.size();
+  usual_price = PerWeight(supply, usual_price);
   // A lot that is free to move takes lanes from the others under the same binding budget.
   std::vector<std::vector<double>> pulls(fleet + 1, std::vector<double>(sellers));
   std::vector<double> totals(fleet + 1);
@@ -341,9 +358,9 @@ Response ResponseOf(const Supply& supply, const Division& division, double usual
     const size_t region = supply.sellers[lot.seller].region;
     const size_t budget = division.region_prices[region] != division.fleet_price ? region : fleet;
     const double give = lot.live_lanes / (kStiffness * usual_price);
-    response.own[lot.seller] += give;
+    response.own[lot.seller] += give / supply.WeightOf(lot);
     pulls[budget][lot.seller] += give;
-    totals[budget] += give;
+    totals[budget] += give * supply.WeightOf(lot);
   }
   for (size_t budget = 0; budget <= fleet; ++budget) {
     if (totals[budget] == 0) continue;

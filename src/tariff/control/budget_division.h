@@ -16,7 +16,8 @@ struct Division {
   static constexpr double kSlack = -std::numeric_limits<double>::infinity();
 
   std::vector<double> allowances;  // by lot
-  // What the last lane-millisecond buys in each region and in the fleet, or kSlack if no budget binds.
+  // What the last weighted lane-millisecond buys in each region and in the fleet, or kSlack if no budget
+  // binds.
   std::vector<double> region_prices;
   double fleet_price = kSlack;
   // The lots' lanes at their prices, less the charge.

@@ -6,6 +6,7 @@
 
 #include "tariff/policy/census_rows.h"
 #include "tariff/policy/floors.h"
+#include "tariff/policy/lane_weights.h"
 
 namespace tariff {
 namespace {
@@ -58,6 +59,7 @@ void CensusBook::Take(Time now, const Snapshot& snapshot, const ReportBook& repo
   if (row.has_doubted_lanes()) basis.doubted_lanes = row.doubted_lanes();
   basis.generation = Version{row.generation()};
   basis.resumed_at = resumed_at_;
+  basis.weighted = StatesWatts(snapshot.policy());
   known->second.census.Take(now, basis, attendance);
 }
 
@@ -66,13 +68,27 @@ const budget::Census* CensusBook::Find(const std::string& region) const {
   return found == regions_.end() ? nullptr : &found->second.census;
 }
 
-void CensusBook::Inform(Time now, std::map<std::string, budget::Giver>& givers) const {
+double CensusBook::WeighSilent(const Snapshot& snapshot, const std::string& region, double lanes) const {
+  const wire::Policy& policy = snapshot.policy();
+  const budget::Census* census = Find(region);
+  if (lanes <= 0 || census == nullptr || !StatesWatts(policy)) return lanes;
+  budget::ClassLanes most = census->SilentClasses();
+  const std::optional<int> index = census->CountsExpected() ? snapshot.FindRegion(region) : std::nullopt;
+  for (int hardware = 0; index && hardware < policy.classes_size(); ++hardware) {
+    uint64_t& own = most[policy.classes(hardware).name()];
+    own = std::max(own, uint64_t{ExpectedHosts(policy, *index, hardware)} * policy.classes(hardware).lanes());
+  }
+  return budget::HeaviestOf(lanes, most, LaneWeights(policy));
+}
+
+void CensusBook::Inform(Time now, const Snapshot& snapshot,
+                        std::map<std::string, budget::Giver>& givers) const {
   std::map<std::string, std::map<std::string, double>> by_cap;
   for (const auto& [name, region] : regions_) {
     const wire::Census& row = region.stored;
-    double lanes =
-        row.cut() == 0 ? 0 : static_cast<double>(region.census.UnconfirmedLanes()) * row.host_budget();
-    const double doubted = region.census.DoubtedLanes() * row.host_budget();
+    const auto unconfirmed = static_cast<double>(row.cut() == 0 ? 0 : region.census.UnconfirmedLanes());
+    double lanes = WeighSilent(snapshot, name, unconfirmed) * row.host_budget();
+    const double doubted = WeighSilent(snapshot, name, region.census.DoubtedLanes()) * row.host_budget();
     const std::map<std::string, double> loosest = {{name, row.region_cap()}, {"", row.fleet_cap()}};
     for (const auto& [scope, cap] : loosest) {
       if (lanes <= 0 || std::isinf(cap)) continue;

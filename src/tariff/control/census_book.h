@@ -17,8 +17,11 @@ class CensusBook {
   void Take(Time now, const Snapshot& snapshot, const ReportBook& reports);
   const budget::Census* Find(const std::string& region) const;
 
+  // The most that so many lanes of the region's silent hosts can weigh.
+  double WeighSilent(const Snapshot& snapshot, const std::string& region, double lanes) const;
+
   // Tells each giver, by the region of its cap, what silent hosts may be spending.
-  void Inform(Time now, std::map<std::string, budget::Giver>& givers) const;
+  void Inform(Time now, const Snapshot& snapshot, std::map<std::string, budget::Giver>& givers) const;
 
   // The census for the version after that of the last Take, if it should be stored now. Unless a version is
   // written `anyway`, changes are gathered.

@@ -9,6 +9,7 @@
 #include "tariff/control/routes.h"
 #include "tariff/control/sellers.h"
 #include "tariff/control/wanted_models.h"
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/planned_routes.h"
 
 namespace tariff {
@@ -53,12 +54,18 @@ bool SetPrices(const Snapshot& snapshot, const Supply& supply, const Equilibrium
   for (const auto& [place, mean] : classes)
     plan.mutable_regions(place.first)->set_class_prices(place.second, mean.value());
   // What one more lane-millisecond of the budget would buy or, if there is no room for more, of the hosts.
-  const auto price_of = [](const MeanPrice& mean, double of_budget) {
-    return of_budget > 0 ? of_budget : mean.value();
+  // A budget in watts has a price of its own, since it buys each class's lane time at another rate.
+  const bool watts = StatesWatts(snapshot.policy());
+  const auto price_of = [&](const MeanPrice& mean, double of_budget) {
+    return of_budget > 0 && !watts ? of_budget : mean.value();
   };
-  for (const auto& [region, mean] : regions)
+  const auto for_watts = [&](double of_budget) { return of_budget > 0 && watts ? of_budget : 0; };
+  for (const auto& [region, mean] : regions) {
     plan.mutable_regions(region)->set_price(price_of(mean, equilibrium.division.region_prices[region]));
+    plan.mutable_regions(region)->set_budget_price(for_watts(equilibrium.division.region_prices[region]));
+  }
   plan.set_fleet_price(price_of(fleet, equilibrium.division.fleet_price));
+  plan.set_budget_price(for_watts(equilibrium.division.fleet_price));
   return moved;
 }
 
@@ -194,6 +201,7 @@ bool SetRegions(const Headcount& census, const std::vector<double>& capacities,
 
 void Draft::MoveTo(wire::Plan& whole) {
   whole.set_fleet_price(plan.fleet_price());
+  whole.set_budget_price(plan.budget_price());
   whole.mutable_regions()->Swap(plan.mutable_regions());
   whole.mutable_products()->Swap(plan.mutable_products());
   whole.mutable_wanted_models()->Swap(plan.mutable_wanted_models());

@@ -14,7 +14,7 @@ namespace {
 // However much silent matchers may be spending, the others are planned for as if they had this part of a cap.
 constexpr double kLeastLeft = 0.1;
 
-// What live hosts could spend, as far as the caps allow. `live` is their lanes, by region.
+// What live hosts could spend, as far as the caps allow. `live` is their weighted lanes, by region.
 LaneTotals Spendable(const Snapshot& snapshot, const std::vector<double>& live, const LaneTotals& stranded) {
   const auto within = [](const std::optional<Snapshot::Cap>& cap, double lanes, double held) {
     return cap ? std::min(lanes, std::max(cap->lanes - held, kLeastLeft * cap->lanes)) : lanes;
@@ -54,7 +54,7 @@ Headcount CountHeads(Time now, const Snapshot& snapshot, const ReportBook& repor
   Supply& supply = count.supply;
   CountSellers(now, snapshot, matchers, reports.pools(), supply);
   std::vector<double> live(regions);
-  for (const Seller& seller : supply.sellers) live[seller.region] += seller.live_lanes;
+  for (const Seller& seller : supply.sellers) live[seller.region] += seller.live_lanes * seller.weight;
   supply.reserves.resize(regions);
   supply.budgets = Spendable(snapshot, live, {count.stranded, stranded.fleet});
   count.inputs = supply.budgets.regions;

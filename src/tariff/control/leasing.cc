@@ -84,7 +84,7 @@ void Leasing::Tick(Time now) {
   if (givers_.empty()) return;
   granted_at_ = now;
   KeepToReleased();
-  census_.Inform(now, givers_);
+  census_.Inform(now, *mesh_.snapshot(), givers_);
   const Time read_at = tenure_.Renew(now);
   const Snapshot& snapshot = *mesh_.snapshot();
   std::vector<budget::RegionBudget> regions;

@@ -158,6 +158,10 @@ budget::Attendance MatcherBook::Attendance(Time now, const Snapshot& snapshot,
     const std::optional<int> index = snapshot.FindClass(hardware);
     return index ? snapshot.policy().classes(*index).lanes() : 0;
   };
+  const auto class_of = [&](const std::string& hardware) {
+    const std::optional<int> index = snapshot.FindClass(hardware);
+    return index ? snapshot.policy().classes(*index).name() : std::string_view();
+  };
   budget::Attendance attendance;
   for (const auto& [name, matcher] : matchers_) {
     const wire::CellReport& report = matcher.report;
@@ -182,17 +186,19 @@ budget::Attendance MatcherBook::Attendance(Time now, const Snapshot& snapshot,
     for (const uint64_t process : report.left_hosts()) attendance.hosts.push_back({process, kLeft});
     for (const auto& [process, arrival] : matcher.arrivals) {
       attendance.hosts.push_back({process, kSilent, Version{arrival.host.first_version()},
-                                  lanes_of(HardwareOf(arrival.host.name()))});
+                                  lanes_of(HardwareOf(arrival.host.name())),
+                                  class_of(HardwareOf(arrival.host.name()))});
     }
     if (!matcher.processes) {
       attendance.unlisted_lanes += heard ? lanes : 0;
       continue;
     }
     for (const auto& [hardware, hosts] : *matcher.processes) {
+      const std::string_view known = class_of(hardware);
       for (const uint32_t each = lanes_of(hardware); const budget::Attendance::Host& host : hosts) {
         attendance.hosts.push_back({host.process,
                                     heard && !matcher.silent.contains(host.process) ? kHeard : kSilent,
-                                    host.first_version, each});
+                                    host.first_version, each, known});
       }
     }
   }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "tariff/budget/apportion.h"
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/named.h"
 
 namespace tariff {
@@ -17,13 +18,29 @@ namespace {
 // In lanes. A silent matcher may be dead, so it gets only enough to keep its name stored.
 constexpr double kToken = 1e-6;
 
-double UsableLanes(const wire::Policy& policy, const wire::CellReport& report) {
-  double lanes = 0;
+// Adds them to `by_class`, and returns them weighted.
+double CountUsableLanes(const wire::Policy& policy, const wire::CellReport& report,
+                        budget::ClassLanes& by_class) {
+  double weighted = 0;
   for (const wire::CellReport::Pool& pool : report.pools()) {
-    if (const auto* hardware = Named(policy.classes(), pool.hardware()))
-      lanes += 1.0 * pool.usable_hosts() * hardware->lanes();
+    const auto* hardware = Named(policy.classes(), pool.hardware());
+    if (hardware == nullptr) continue;
+    const uint64_t lanes = uint64_t{pool.usable_hosts()} * hardware->lanes();
+    by_class[pool.hardware()] += lanes;
+    weighted += static_cast<double>(lanes) * LaneWeight(policy, pool.hardware());
   }
-  return lanes;
+  return weighted;
+}
+
+// The most that the row's lanes beyond those that are `heard` can weigh.
+double SilentLanes(const wire::Policy& policy, const wire::Census& row, const budget::ClassLanes& heard) {
+  auto lanes = static_cast<double>(row.lanes());
+  budget::ClassLanes most = budget::ClassesOf(row);
+  for (const auto& [hardware, count] : heard) {
+    lanes -= static_cast<double>(count);
+    most[hardware] -= std::min(most[hardware], count);
+  }
+  return budget::HeaviestOf(lanes, most, LaneWeights(policy));
 }
 
 // One region's matchers that report, each with the lanes of its hosts.
@@ -90,18 +107,17 @@ void OpenFloors(Time now, const ReportBook& reports, wire::State& state) {
     };
     std::vector<budget::OpeningClaim> tokens;
     std::set<std::string> heard;
-    std::map<std::string, double> heard_lanes;
+    std::map<std::string, budget::ClassLanes> heard_lanes;
     for (const wire::CellReport* report : reports.Matchers(now)) {
-      const double lanes = UsableLanes(policy, *report);
+      const double lanes = CountUsableLanes(policy, *report, heard_lanes[report->region()]);
       heard.insert(report->matcher());
-      heard_lanes[report->region()] += lanes;
       if (!covers(report->region())) continue;
       report->leaving() ? tokens.push_back({report->matcher(), 0, report->region()})
                         : of(report->region()).Add({report->matcher(), lanes, report->region()});
     }
     const bool any_heard = !regions.empty();
     for (const wire::Census& row : state.census()) {
-      const double silent_lanes = static_cast<double>(row.lanes()) - heard_lanes[row.region()];
+      const double silent_lanes = SilentLanes(policy, row, heard_lanes[row.region()]);
       for (const wire::Census::Matcher& matcher : row.matchers()) {
         if (!covers(row.region()) || heard.contains(matcher.name())) continue;
         if (!any_heard) {

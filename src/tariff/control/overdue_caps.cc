@@ -8,6 +8,7 @@
 #include "tariff/budget/terms.h"
 #include "tariff/policy/cap_times.h"
 #include "tariff/policy/census_rows.h"
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/named.h"
 
 namespace tariff {
@@ -34,7 +35,8 @@ void OverdueCaps::Region::NoteLive(Time now, double lanes) {
 }
 
 // `counted` is the version whose census the count began with.
-void OverdueCaps::Region::NoteDepartures(Version counted, const budget::Attendance& attendance) {
+void OverdueCaps::Region::NoteDepartures(Version counted, const budget::Attendance& attendance,
+                                         const budget::LaneWeights& weights) {
   using enum budget::Attendance::Presence;
   absl::flat_hash_set<uint64_t> left;
   for (const budget::Attendance::Host& host : attendance.hosts) {
@@ -50,7 +52,8 @@ void OverdueCaps::Region::NoteDepartures(Version counted, const budget::Attendan
   if (std::ranges::any_of(attendance.matchers, is_earlier)) return;
   processes.clear();
   for (const budget::Attendance::Host& host : attendance.hosts) {
-    if (host.presence == kHeard && !left.contains(host.process)) processes[host.process] = host.lanes;
+    if (host.presence == kHeard && !left.contains(host.process))
+      processes[host.process] = host.lanes * budget::WeightOf(weights, host.hardware);
   }
 }
 
@@ -72,8 +75,10 @@ std::vector<OverdueCaps::Heard> OverdueCaps::Hear(Time now, const Snapshot& snap
       const std::optional<int> hardware = snapshot.FindClass(pool.hardware());
       if (!hardware) continue;
       const double lanes = snapshot.policy().classes(*hardware).lanes();
-      heard.live += lanes * pool.live_hosts();
-      heard.usable += lanes * pool.usable_hosts();
+      const double weight = LaneWeight(snapshot.policy(), *hardware);
+      heard.live += lanes * pool.live_hosts() * weight;
+      heard.usable += lanes * pool.usable_hosts() * weight;
+      heard.plain += lanes * pool.usable_hosts();
       heard.room += *hardware < yields.size() ? lanes * pool.usable_hosts() * yields[*hardware] : 0;
     }
   }
@@ -122,6 +127,9 @@ void OverdueCaps::Update(Time now, const wire::FleetTime& time, const Snapshot& 
 
 OverdueCaps::Count OverdueCaps::Recount(Time now, const Snapshot& snapshot, const ReportBook& reports) {
   const std::vector<Heard> heard = Hear(now, snapshot, reports);
+  const budget::LaneWeights weights = LaneWeights(snapshot.policy());
+  const LaneTotals expected =
+      weights.empty() ? snapshot.expected_lanes() : AllWeightedLanes(snapshot.policy());
   Count count;
   double all = 0;
   double known = 0;
@@ -134,19 +142,21 @@ OverdueCaps::Count OverdueCaps::Recount(Time now, const Snapshot& snapshot, cons
         (row != nullptr && row->reached() >= change_);
     if (row != nullptr && now >= region.attended_at + kAttendancePeriod) {
       region.attended_at = now;
-      region.NoteDepartures(version_, reports.Attendance(now, snapshot, *row));
+      region.NoteDepartures(version_, reports.Attendance(now, snapshot, *row), weights);
     }
     region.NoteLive(now, its.live);
     // Replaced hosts can still spend beside a silent matcher. Most are dead, so they cost only depth.
     const bool misses_matchers = row != nullptr && its.counted_matchers < row->matchers_size();
     // Hosts that have stopped may be back behind a matcher that is not heard.
     const double most = its.any_matcher && !misses_matchers ? region.remaining_lanes : region.most_lanes;
-    const double lanes = std::max(most, misses_matchers ? static_cast<double>(row->lanes()) : 0);
+    const double lanes = std::max(
+        most, misses_matchers
+                  ? budget::HeaviestOf(static_cast<double>(row->lanes()), budget::ClassesOf(*row), weights)
+                  : 0);
     const double silent = std::max(lanes - its.live, 0.0);
     // After a retirement all silent hosts pass for replaced, even if too few have been heard in their place.
-    const double unreplaced =
-        most > 0 ? std::clamp(snapshot.expected_lanes().regions[index], most, lanes) : lanes;
-    count.heard += its.usable;
+    const double unreplaced = most > 0 ? std::clamp(expected.regions[index], most, lanes) : lanes;
+    count.heard += its.plain;
     count.working.fleet +=
         count.working.regions.emplace_back(its.usable + std::max(unreplaced - its.live, 0.0));
     all += its.usable + silent;

@@ -26,11 +26,12 @@ class OverdueCaps {
   void FillBeat(Time now, const std::string& region, wire::Beat& beat) const;
 
  private:
-  // What the latest reports say of one region, in lanes.
+  // What the latest reports say of one region, in weighted lanes.
   struct Heard {
     double live = 0;
     double usable = 0;
-    // The baselines a second that those can answer.
+    // Those in plain lanes, and the baselines a second that they can answer.
+    double plain = 0;
     double room = 0;
     bool any_matcher = false;
     // Of the census's matchers: those that report, and those that have the last change.
@@ -45,16 +46,17 @@ class OverdueCaps {
     // `most_lanes`, less the hosts that have since stopped in order, and the lanes of each process that still
     // may.
     double remaining_lanes = 0;
-    absl::flat_hash_map<uint64_t, uint32_t> processes{};
+    absl::flat_hash_map<uint64_t, double> processes{};
     Time attended_at = kLongAgo;
     // All its matchers have had the last change, and so know of the cap.
     bool informed = false;
 
     void NoteLive(Time now, double lanes);
-    void NoteDepartures(Version counted, const budget::Attendance& attendance);
+    void NoteDepartures(Version counted, const budget::Attendance& attendance,
+                        const budget::LaneWeights& weights);
   };
   struct Count {
-    // Those that can get work, and those together with the ones that are no longer heard.
+    // The plain lanes that can get work, and their weight together with the ones that are no longer heard.
     double heard = 0;
     LaneTotals working;
     // Empty unless silent hosts may take more than an equal share.

@@ -8,6 +8,7 @@
 
 #include "tariff/budget/terms.h"
 #include "tariff/control/sellers.h"
+#include "tariff/policy/lane_weights.h"
 
 namespace tariff {
 namespace {
@@ -74,10 +75,11 @@ bool SetWishes(const Supply& supply, const std::vector<double>& allowances, doub
     double moved = 0;
     for (int hardware = 0; const double wish : wishes[index++]) {
       const double before = region.class_wishes(hardware);
-      moved += std::abs(wish - before);
+      const double weight = LaneWeight(next.policy(), hardware);
+      moved += std::abs(wish - before) * weight;
       changed = changed || (wish > 0) != (before > 0);
       region.set_class_wishes(hardware++, static_cast<float>(wish));
-      region.set_wish(region.wish() + wish);
+      region.set_wish(region.wish() + wish * weight);
     }
     changed = changed || moved > tolerance * region.wish();
   }

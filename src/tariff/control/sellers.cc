@@ -1,4 +1,5 @@
 #include "tariff/control/sellers.h"
+#include "tariff/policy/lane_weights.h"
 
 #include <algorithm>
 #include <cmath>
@@ -173,6 +174,7 @@ void CountSellers(Time now, const Snapshot& snapshot, std::span<const wire::Cell
       Lot& lot = supply.lots.emplace_back(
           Lot{.seller = static_cast<int>(supply.sellers.size()), .most = policy.host_budget()});
       Seller& seller = supply.sellers.emplace_back(Seller{region, hardware, 0, floor.amount});
+      seller.weight = LaneWeight(policy, hardware);
       for (const Tally* tally : group) {
         AddPool(now, snapshot, pools, *tally, seller);
         lot.shared_lanes += tally->shared_lanes;

@@ -62,6 +62,8 @@ struct Seller {
   std::vector<Pool> pools{};
   // The products of which it has only later stages, in order. These wares have no depths.
   std::vector<Wares> tails{};
+  // What each lane counts for in a budget.
+  double weight = 1;
 
   // Null if it does not hold the product.
   const Wares* Find(int product) const {
@@ -99,7 +101,7 @@ inline std::vector<double> EvenParts(const LaneTotals& budgets) {
 struct Supply {
   std::vector<Seller> sellers;
   std::vector<Lot> lots;
-  // What the lots may share.
+  // What the lots may share. This and the reserves are in weighted lanes.
   LaneTotals budgets;
   // By region: the lanes that it keeps however little they are worth.
   std::vector<double> reserves;
@@ -107,6 +109,9 @@ struct Supply {
   std::vector<double> loads;
   // Demand has been counted for long enough to plan by.
   bool loads_settled = false;
+
+  double WeightOf(const Lot& lot) const { return sellers[lot.seller].weight; }
+  double WeightedLanes(const Lot& lot) const { return lot.live_lanes * WeightOf(lot); }
 };
 
 }  // namespace tariff

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "tariff/budget/spender.h"
+#include "tariff/policy/lane_weights.h"
 
 namespace tariff {
 namespace {
@@ -118,6 +119,7 @@ class Sublease final : public Allowance {
   Version version_{};
   // The later start of the two caps.
   Version capped_since_{};
+  // In lanes of its class.
   std::optional<float> region_cap_;
   std::optional<float> fleet_cap_;
   double host_budget_ = 0;
@@ -145,7 +147,7 @@ bool Sublease::Adopt(Time now, const Snapshot& snapshot) {
   const auto figure = [&](const std::optional<Snapshot::Cap>& cap) -> std::optional<float> {
     if (!cap) return std::nullopt;
     capped_since_ = std::max(capped_since_, cap->since);
-    return static_cast<float>(cap->lanes);
+    return static_cast<float>(cap->lanes / LaneWeight(snapshot.policy(), host_.self().hardware()));
   };
   region_cap_ = region ? figure(snapshot.RegionCap(*region)) : std::nullopt;
   fleet_cap_ = figure(snapshot.FleetCap());

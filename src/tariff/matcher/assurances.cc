@@ -13,13 +13,13 @@ void Assurances::Give(Time now, const Peer& host, double lanes, wire::Beat& beat
     pruned_at_ = now;
     std::erase_if(given_, [&](const auto& named) { return now >= named.second.until; });
   }
-  given_[host.hello.name()] = {now + budget::NoShorter(kAssuranceTerm), lanes};
+  given_[host.hello.name()] = {now + budget::NoShorter(kAssuranceTerm), lanes, host.hello.hardware()};
   stated_ = given_.size();
   answered_by_ = kNever;
   beat.mutable_uncapped()->set_hosts(static_cast<uint32_t>(stated_));
 }
 
-double Assurances::Unrevoked(Time now) {
+double Assurances::Unrevoked(Time now, const budget::LaneWeights& weights) {
   answered_by_ = std::min(answered_by_, now + kBeatPeriod);
   if (now < answered_by_) return 0;
   size_t hosts = 0;
@@ -27,7 +27,7 @@ double Assurances::Unrevoked(Time now) {
   for (const auto& [host, given] : given_) {
     if (now >= given.until) continue;
     ++hosts;
-    lanes += given.lanes;
+    lanes += given.lanes * budget::WeightOf(weights, given.hardware);
   }
   return 2 * hosts > stated_ ? lanes : 0;
 }

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "tariff/budget/class_lanes.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -18,9 +19,9 @@ class Assurances {
   void Give(Time now, const Peer& host, double lanes, wire::Beat& beat);
   // The host has a version with a cap, and so repeats none.
   void Revoke(const Peer& host) { given_.erase(host.hello.name()); }
-  // Under a cap: the lanes of those that could still make a successor believe that there is none. They have a
-  // moment from the first call to show that they have it.
-  double Unrevoked(Time now);
+  // Under a cap: the weighted lanes of those that could still make a successor believe that there is none.
+  // They have a moment from the first call to show that they have it.
+  double Unrevoked(Time now, const budget::LaneWeights& weights);
   // Whether most of the hosts that its predecessor had just assured say so.
   bool Repeated(const std::vector<Peer*>& peers) const;
 
@@ -28,6 +29,7 @@ class Assurances {
   struct Given {
     Time until;
     double lanes = 0;
+    std::string hardware;
   };
 
   Time started_;

@@ -6,7 +6,7 @@
 #include <vector>
 
 // Which hosts spend a matcher's budget. A host on a thin share cannot finish deep work by its deadline, so
-// each pool's lanes go to a crew, and its other hosts rest. All amounts are in lanes kept busy.
+// each pool's lanes go to a crew, and its other hosts rest. All amounts are in weighted lanes.
 namespace tariff {
 
 // From least to most wanted.

@@ -15,6 +15,7 @@
 #include "tariff/matcher/pool_needs.h"
 #include "tariff/matcher/pool_wishes.h"
 #include "tariff/policy/crew_size.h"
+#include "tariff/policy/lane_weights.h"
 
 namespace tariff {
 namespace {
@@ -116,7 +117,7 @@ class LeasedBudget final : public HostsBudget {
   };
 
   const Snapshot& snapshot() const { return *matcher_.snapshot(); }
-  double Need() const { return std::max(need_, lasting_need_); }
+  double Need() const { return std::max(need_, lasting_need_) * need_weight_; }
   // The means start from zero, and are still short when the need is first known. A crew outlasts that.
   double UnbiasedNeed(Time now) const {
     const Duration measured = now - need_known_at_ + 2 * kNeedRises;
@@ -132,9 +133,16 @@ class LeasedBudget final : public HostsBudget {
   void OnStatedLanes(Time now, const Peer& host);
   // Has that matcher's hosts find out whether it still runs, also those that rest.
   void Alert(Time now, const std::string& matcher);
+  // By pool: what a lane counts for. Crews are formed in weighted lanes.
+  std::vector<double> PoolWeights() const;
+  double WeightOf(const Peer& host) const { return budget::WeightOf(weights_, host.hello.hardware()); }
+  // The mean weight of the lanes that baselines have lately taken.
+  double BaselinesWeight(Time now);
   std::vector<CrewPool> Pools(Time now, double lanes) const;
   // Ends the drains that have little left to move. Returns the lanes that the others have yet to.
   double SeeOff(Time now);
+  // Tells the lender what the baselines take.
+  void StateNeed(Time now);
   void Aim(Time now);
   bool HasFirstPart(Time now, const Peer& host, const Lessee& lessee) const;
   // Tells the roster how much work the host can take.
@@ -146,6 +154,7 @@ class LeasedBudget final : public HostsBudget {
   Roster& roster_;
   PoolNeeds& needs_;
   budget::Lenders lender_;
+  budget::LaneWeights weights_;
   Assurances assurances_;
   absl::flat_hash_map<LinkId, Lessee> lessees_;
   // From then on its peers can show whether it has missed a version. kNever once it has caught up.
@@ -183,6 +192,8 @@ class LeasedBudget final : public HostsBudget {
   BusyLanes works_;
   double need_ = 0;
   double lasting_need_ = 0;
+  // Those are plain lanes, which lately had this mean weight.
+  double need_weight_ = 1;
   Time surveyed_at_ = kLongAgo;
   // When it had fed hosts for long enough to know their load.
   Time need_known_at_ = kNever;
@@ -240,13 +251,37 @@ void LeasedBudget::Survey(Time now) {
   if (baselines > 0) need_known_at_ = std::min(need_known_at_, now + 2 * kNeedRises);
   if (now < need_known_at_) lasting_need_ = need_ = baselines;
   needs_.Survey(now, roster_.pools().products());
-  // While baselines queue, some are turned away, and those that were sent understate the need.
-  double offered = 0;
-  for (const CrewNeed& need : needs_.Of(roster_.pools().products()))
-    offered += std::ranges::min(need.pools, {}, &PoolNeed::lanes).lanes;
-  lender_.SetNeed(std::max({Need(), now < queued_at_ + kWindow ? offered : 0, kLeastNeed}));
+  StateNeed(now);
   aim_at_ = now;
   Update(now);
+}
+
+void LeasedBudget::StateNeed(Time now) {
+  need_weight_ = BaselinesWeight(now);
+  // While baselines queue, some are turned away, and those that were sent understate the need.
+  double offered = 0;
+  for (const CrewNeed& need : needs_.Of(roster_.pools().products(), PoolWeights()))
+    offered += std::ranges::min(need.pools, {}, &PoolNeed::lanes).lanes;
+  lender_.SetNeed(std::max({Need(), now < queued_at_ + kWindow ? offered : 0, kLeastNeed * need_weight_}));
+}
+
+std::vector<double> LeasedBudget::PoolWeights() const {
+  std::vector<double> weights;
+  for (const PoolView& view : roster_.views()) weights.push_back(budget::WeightOf(weights_, view.hardware));
+  return weights;
+}
+
+double LeasedBudget::BaselinesWeight(Time now) {
+  if (weights_.empty()) return 1;
+  double plain = 0;
+  double weighted = 0;
+  ForEachLessee([&](Roster::Place place, const Peer& host, const Lessee& /*lessee*/) {
+    // Without requests, any host may get the first.
+    const double lanes = roster_.BaselinesAt(now, place) + budget::kRounding;
+    plain += lanes;
+    weighted += lanes * WeightOf(host);
+  });
+  return plain > 0 ? weighted / plain : need_weight_;
 }
 
 std::vector<LinkId> LeasedBudget::OnVersion(Time now) {
@@ -264,10 +299,12 @@ std::vector<LinkId> LeasedBudget::OnVersion(Time now) {
   double stranded = 0;
   for (const wire::Plan::Region& planned : snapshot().plan().regions()) stranded += planned.stranded();
   const double stranded_here = region ? snapshot().plan().regions(*region).stranded() : 0;
+  const budget::LaneWeights former = std::exchange(weights_, LaneWeights(snapshot().policy()));
   lender_.OnVersion(now,
                     {region ? terms(snapshot().RegionCap(*region), stranded_here) : std::nullopt,
-                     terms(snapshot().FleetCap(), stranded)},
+                     terms(snapshot().FleetCap(), stranded), weights_},
                     LongestLease(snapshot().deadline()));
+  if (former != weights_) StateNeed(now);
   roster_.SetCapped(now, lender_.capped());
   if (!lender_.capped()) {
     askers_.clear();
@@ -315,7 +352,7 @@ bool LeasedBudget::OnMessage(Time now, Peer& peer, wire::Message& message) {
 void LeasedBudget::OnSession(Time now, Peer& host, const wire::Session& session) {
   if (session.checks_out()) {
     lessees_.erase(host.link);
-    release_ = lender_.OnSession(now, session);
+    release_ = lender_.OnSession(now, session, host.hello.hardware());
     matcher_.SendBeat(now, host);
     return release_.reset();
   }
@@ -336,7 +373,7 @@ void LeasedBudget::OnSession(Time now, Peer& host, const wire::Session& session)
     if (lessee.member) std::tie(joined_at_, moving_until_) = std::pair(now, now + kShortLease);
     aim_at_ = now;
   }
-  lender_.OnSession(now, session);
+  lender_.OnSession(now, session, host.hello.hardware());
   if (session.wish_us() <= 0 || !lender_.capped()) return;
   Update(now);
   if (lessee.told > 0)
@@ -453,13 +490,15 @@ std::vector<CrewPool> LeasedBudget::Pools(Time now, double lanes) const {
     const int hardware = snapshot().FindClass(view.hardware).value_or(0);
     const double host_lanes = snapshot().policy().classes(hardware).lanes();
     CrewPool& pool = pools.emplace_back();
-    pool.wish = wishes[pools.size() - 1];
-    pool.price = hardware < plan.class_prices_size() ? plan.class_prices(hardware) : 0;
+    const double weight = budget::WeightOf(weights_, view.hardware);
+    pool.wish = wishes[pools.size() - 1] * weight;
+    pool.price = hardware < plan.class_prices_size() ? plan.class_prices(hardware) / weight : 0;
     const double slowness = shares > 0 ? view.baseline_pace * speeds / shares : 1;
-    pool.best = std::max(exposed, kUsefulBaselines * baseline_s * slowness * host_lanes);
-    if (now < queued_at_ + kWindow) pool.best = MeanShare(view).value_or(pool.best);
+    pool.best = std::max(exposed, kUsefulBaselines * baseline_s * slowness * host_lanes * weight);
+    if (const std::optional<double> mean = MeanShare(view); mean && now < queued_at_ + kWindow)
+      pool.best = *mean * weight;
     // The failure of a host without baselines refuses nothing, and a thin share would cut its calls short.
-    if (!roster_.pools().HasBaselines(static_cast<int>(pools.size()) - 1)) pool.best = host_lanes;
+    if (!roster_.pools().HasBaselines(static_cast<int>(pools.size()) - 1)) pool.best = host_lanes * weight;
   }
   return pools;
 }
@@ -467,9 +506,9 @@ std::vector<CrewPool> LeasedBudget::Pools(Time now, double lanes) const {
 // The last step is to send them no more. They finish their work on what is left of their subleases.
 double LeasedBudget::SeeOff(Time now) {
   double leaving = 0;
-  ForEachLessee([&](Roster::Place place, const Peer& /*host*/, Lessee& lessee) {
+  ForEachLessee([&](Roster::Place place, const Peer& host, Lessee& lessee) {
     lessee.leaves_by = roster_.LeavingAt(place) ? std::min(lessee.leaves_by, now + kLongestLeaving) : kNever;
-    leaving += roster_.LeavingAt(place) ? lender_.Part(lessee.session) : 0;
+    leaving += roster_.LeavingAt(place) ? lender_.Part(lessee.session) * WeightOf(host) : 0;
   });
   const bool last = now >= moving_until_ && leaving <= 2 * kLeastIdle * lender_.Pool(now);
   ForEachLessee([&](Roster::Place place, const Peer& /*host*/, const Lessee& lessee) {
@@ -489,17 +528,18 @@ void LeasedBudget::Aim(Time now) {
     const Time leased_until = lender_.LeasedUntil(lessee.session);
     lessee.out_at = fitness == Fitness::kOut ? kNever : std::min(lessee.out_at, now);
     if (fitness == Fitness::kOut && now < leased_until) aim_at_ = std::min(aim_at_, leased_until);
-    hosts.push_back({.pool = roster_.PoolAt(place),
-                     .share = lender_.Part(lessee.session),
-                     .most = roster_.LeavingAt(place)
-                                 ? 0
-                                 : std::min(roster_.MostAt(place), lender_.Reach(now, lessee.session)),
-                     .fitness = fitness,
-                     .speed = roster_.SpeedAt(place),
-                     .returned = lessee.out_at > std::max(now - kProbation, need_known_at_),
-                     .leased = now < leased_until,
-                     .member = lessee.member,
-                     .number = host.hello.unnumbered() ? hosts.size() : host.hello.number()});
+    hosts.push_back(
+        {.pool = roster_.PoolAt(place),
+         .share = lender_.Part(lessee.session) * WeightOf(host),
+         .most = roster_.LeavingAt(place)
+                     ? 0
+                     : std::min(roster_.MostAt(place), lender_.Reach(now, lessee.session)) * WeightOf(host),
+         .fitness = fitness,
+         .speed = roster_.SpeedAt(place),
+         .returned = lessee.out_at > std::max(now - kProbation, need_known_at_),
+         .leased = now < leased_until,
+         .member = lessee.member,
+         .number = host.hello.unnumbered() ? hosts.size() : host.hello.number()});
   });
   // A lease that is running out falls to the floor in steps, so that prices keep up.
   double lanes = 0;
@@ -508,11 +548,11 @@ void LeasedBudget::Aim(Time now) {
   lanes = std::min(lanes, lender_.Pool(now));
   lender_.own().AimBelow(now, lanes);
   const std::vector<double> wanted =
-      FormCrews(lanes, hosts, Pools(now, lanes), needs_.Of(roster_.pools().products()));
+      FormCrews(lanes, hosts, Pools(now, lanes), needs_.Of(roster_.pools().products(), PoolWeights()));
   std::vector<double> step = wanted;
   // Slower hosts may be near their limit by the time that the last of a drained share leaves.
-  const double most_idle =
-      std::clamp((leaving > 0 ? leaving : lanes - need_) / 2, kLeastIdle * lanes, kMostIdle * lanes);
+  const double most_idle = std::clamp((leaving > 0 ? leaving : lanes - need_ * need_weight_) / 2,
+                                      kLeastIdle * lanes, kMostIdle * lanes);
   if (LimitStep(lanes, now < moving_until_ ? 0 : most_idle, hosts, step) > most_idle / 2)
     moving_until_ = now + kShortLease;
   if (step != wanted) aim_at_ = std::min(aim_at_, std::max(moving_until_, now + kShortLease / 8));
@@ -572,7 +612,7 @@ void LeasedBudget::Update(Time now) {
     if (lender_.own().OwesDeposit(now, lessee.session)) matcher_.SendBeat(now, host, /*urgent=*/true);
   });
   for (wire::Holding& holding : lender_.Holdings(now)) {
-    holding.set_unaware(assurances_.Unrevoked(now));
+    holding.set_unaware(assurances_.Unrevoked(now, weights_));
     wire::Message message;
     *message.mutable_holding() = std::move(holding);
     matcher_.SendUp(now, message);

@@ -74,7 +74,8 @@ PoolNeeds::Demand PoolNeeds::Idle(const Catalog& catalog) {
   return demand;
 }
 
-std::vector<CrewNeed> PoolNeeds::Of(std::span<const ProductView> products) const {
+std::vector<CrewNeed> PoolNeeds::Of(std::span<const ProductView> products,
+                                    std::span<const double> weights) const {
   std::vector<CrewNeed> needs;
   frame::Work usual;
   for (const ProductView& product : products) {
@@ -84,7 +85,8 @@ std::vector<CrewNeed> PoolNeeds::Of(std::span<const ProductView> products) const
     usual.bid.item_cost_us.assign(demand.item_cost_us.begin(), demand.item_cost_us.end());
     CrewNeed need{.pools = {}, .by_value = demand.by_value, .lasting = demand.mean_rate / demand.rate};
     for (const Stock& stock : product.stocks) {
-      const double cost_ms = BaselineOn(product.catalog(), stock, usual).amount;
+      const double cost_ms =
+          BaselineOn(product.catalog(), stock, usual).amount * (weights.empty() ? 1 : weights[stock.pool]);
       if (!(cost_ms > 0 && std::isfinite(cost_ms))) continue;
       need.pools.push_back({stock.pool, demand.rate * cost_ms});
       need.per_baseline = std::max(need.per_baseline, 2 * cost_ms / Millis(product.pipeline->deadline()));

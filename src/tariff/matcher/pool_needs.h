@@ -22,8 +22,8 @@ class PoolNeeds {
   void TakeBack(Time then, ProductId product, const frame::Work& work, float part);
   // Call it a few times a second.
   void Survey(Time now, std::span<const ProductView> products);
-  // Of the products that have hosts.
-  std::vector<CrewNeed> Of(std::span<const ProductView> products) const;
+  // Of the products that have hosts. `weights` is by pool, or empty for plain lanes.
+  std::vector<CrewNeed> Of(std::span<const ProductView> products, std::span<const double> weights = {}) const;
 
  private:
   struct Demand {

@@ -62,6 +62,7 @@ class Roster {
   uint64_t revision() const { return revision_; }
   // The lanes that this matcher's baselines have lately taken.
   double Baselines(Time now) const { return baselines_.At(now); }
+  double BaselinesAt(Time now, Place place) const { return At(place).baselines.At(now); }
   // This much of a baseline that was charged `then` never ran.
   void TakeBackBaseline(Time then, Compute unrun) { baselines_.TakeBack(then, unrun); }
   float SpeedAt(Place place) { return View(place).speed; }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/named.h"
 
 namespace tariff {
@@ -75,11 +76,13 @@ void AdvancePowerCaps(const wire::FleetTime& time, Policy& policy) {
 }
 
 LaneTotals CountedLanes(const wire::State& state) {
-  LaneTotals lanes = AllLanes(state.policy());
+  LaneTotals lanes = AllWeightedLanes(state.policy());
+  const budget::LaneWeights weights = LaneWeights(state.policy());
   for (const wire::Census& row : state.census()) {
     const std::optional<int> region = PlaceOf(state.policy().regions(), row.region());
     if (region && row.version() != 0)
-      lanes.regions[*region] = static_cast<double>(std::min(row.lanes(), row.most_lanes()));
+      lanes.regions[*region] = budget::HeaviestOf(
+          static_cast<double>(std::min(row.lanes(), row.most_lanes())), budget::ClassesOf(row), weights);
   }
   lanes.fleet = std::accumulate(lanes.regions.begin(), lanes.regions.end(), 0.0);
   return lanes;

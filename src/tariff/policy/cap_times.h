@@ -17,7 +17,8 @@ bool HasWaitingCap(const wire::Policy& policy);
 // lifts a cap for a moment nor brings one back.
 void AdvancePowerCaps(const wire::FleetTime& time, wire::Policy& policy);
 
-// Those of the hosts that the census counts. A region that was never heard has those that it expects.
+// The weighted lanes of the hosts that the census counts. A region that was never heard has those that it
+// expects.
 LaneTotals CountedLanes(const wire::State& state);
 
 // A cap begins with a new version, which needs a planner, a store that takes writes, and a way to each

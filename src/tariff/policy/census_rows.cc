@@ -7,6 +7,7 @@
 
 #include "tariff/budget/stand_in.h"
 #include "tariff/policy/budgets.h"
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/named.h"
 
 namespace tariff {
@@ -54,10 +55,16 @@ void CarryCensus(const wire::State& before, wire::State& after) {
   OpenCensus(after);
   const std::vector<std::optional<double>> old_caps = CapLanes(before.policy());
   const std::vector<std::optional<double>> caps = CapLanes(after.policy());
+  // A node that keeps the former watts may spend its share on the class whose weight has risen the most.
+  const double reweighing = Reweighing(before.policy(), after.policy());
+  const auto reweighed = [&](const Limits& old) {
+    return Limits{old[0], old[1] * reweighing, old[2] * reweighing};
+  };
   for (wire::Census& row : *after.mutable_census()) {
     const Limits stated = LimitsOf(after, caps, row.region());
-    Limits loosest = Looser(stated, LimitsOf(before, old_caps, row.region()));
-    if (row.cut() != 0) loosest = Looser(loosest, {row.host_budget(), row.region_cap(), row.fleet_cap()});
+    Limits loosest = Looser(stated, reweighed(LimitsOf(before, old_caps, row.region())));
+    if (row.cut() != 0)
+      loosest = Looser(loosest, reweighed({row.host_budget(), row.region_cap(), row.fleet_cap()}));
     row.set_cut(loosest == stated ? 0 : row.cut() != 0 ? row.cut() : after.version());
     row.set_host_budget(loosest[0]);
     row.set_region_cap(loosest[1]);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cmath>
 #include <optional>
 #include <string>
 #include <vector>
@@ -46,11 +45,6 @@ class FaultFinder {
 
   void Share(Path path, double value) {
     if (!(value > 0 && value <= 1)) Fail(path, "must be above 0 and at most 1, not ", FormatNumber(value));
-  }
-
-  void Lanes(Path path, double value) {
-    if (!(value > 0 && std::isfinite(value)))
-      Fail(path, "must be a number of lanes above 0, not ", FormatNumber(value));
   }
 
   void Name(Path path, const std::string& name) {

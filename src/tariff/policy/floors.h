@@ -11,7 +11,7 @@ namespace tariff {
 struct HeldFloor {
   std::string matcher;
   std::string region;
-  // The most that it can spend without a planner, by the tighter of its caps.
+  // In weighted lanes: the most that it can spend without a planner, by the tighter of its caps.
   double lanes = 0;
 };
 

@@ -35,8 +35,8 @@ std::vector<Taker> Takers(const wire::Policy& policy, std::span<const BaselineSo
   std::vector<Taker> takers(policy.regions_size());
   for (const BaselineSource& source : sources) {
     if (source.lanes <= 0) continue;
-    takers[source.region].sources.push_back(source);
-    takers[source.region].most += source.lanes;
+    takers[source.region].sources.push_back(source.Weighted());
+    takers[source.region].most += source.Weighted().lanes;
   }
   const Duration deadline = FromMillis(policy.deadline_ms());
   double all = 0;
@@ -81,7 +81,7 @@ std::vector<double> DivideForBaselines(const wire::Policy& policy, std::span<con
                                        std::span<const Duration> times_left) {
   std::vector<Taker> takers = Takers(policy, sources, budgets, granted, times_left);
   double best_yield = 0;
-  for (const BaselineSource& source : sources) best_yield = std::max(best_yield, source.yield);
+  for (const BaselineSource& source : sources) best_yield = std::max(best_yield, source.Weighted().yield);
   const double slice = budgets.fleet / kSlices;
   const auto merit = [&](const Taker& taker) {
     if (taker.sources.empty() || taker.lanes >= taker.most) return -1.0;

@@ -21,6 +21,10 @@ struct BaselineSource {
   double lanes = 0;
   // Baselines a second for each lane granted.
   double yield = 0;
+  // What each lane counts for in a budget.
+  double weight = 1;
+
+  BaselineSource Weighted() const { return {region, lanes * weight, yield / weight}; }
 };
 
 // By region: a division of the fleet's budget that is as even as it can be while it answers nearly the most

@@ -45,6 +45,7 @@ void ListTopLevel(const Policy& policy, std::vector<Setting>& out) {
   add("host_budget", FormatNumber(policy.host_budget()));
   add("fleet_budget", FormatNumber(policy.fleet_budget()));
   if (policy.has_fleet_budget_lanes()) add("fleet_budget_lanes", FormatNumber(policy.fleet_budget_lanes()));
+  if (policy.has_fleet_budget_kw()) add("fleet_budget_kw", FormatNumber(policy.fleet_budget_kw()));
   if (policy.has_max_abroad_share()) add("max_abroad_share", FormatNumber(policy.max_abroad_share()));
   add("sample_share", FormatNumber(policy.sample_share()));
   if (!policy.drained().empty()) add("drained", QuotedList(policy.drained()));
@@ -118,6 +119,7 @@ void ListFleet(const Policy& policy, std::vector<Setting>& out) {
   for (const auto& hardware : policy.classes()) {
     const std::string table = "classes." + FormatKey(hardware.name());
     out.push_back({table, "lanes", absl::StrCat(hardware.lanes())});
+    if (hardware.has_watts()) out.push_back({table, "watts", FormatNumber(hardware.watts())});
     if (!hardware.speed().empty()) out.push_back({table, "speed", NumberTable(hardware.speed())});
   }
   for (const auto& region : policy.regions()) {
@@ -125,6 +127,7 @@ void ListFleet(const Policy& policy, std::vector<Setting>& out) {
     out.push_back({table, "budget", FormatNumber(region.budget())});
     if (region.has_budget_lanes())
       out.push_back({table, "budget_lanes", FormatNumber(region.budget_lanes())});
+    if (region.has_budget_kw()) out.push_back({table, "budget_kw", FormatNumber(region.budget_kw())});
     if (!region.hosts().empty()) out.push_back({table, "hosts", NumberTable(region.hosts())});
     out.push_back({table, "gateways", absl::StrCat(region.gateways())});
     if (!region.rtt_ms().empty()) out.push_back({table, "rtt_ms", NumberTable(region.rtt_ms())});
@@ -143,6 +146,7 @@ void ListPowerCaps(const Policy& policy, std::vector<Setting>& out) {
     if (!cap.region().empty()) out.push_back({table, "region", Quote(cap.region())});
     if (cap.has_share()) out.push_back({table, "budget", FormatNumber(cap.share())});
     if (cap.has_lanes()) out.push_back({table, "budget_lanes", FormatNumber(cap.lanes())});
+    if (cap.has_kw()) out.push_back({table, "budget_kw", FormatNumber(cap.kw())});
     if (cap.start() != 0) out.push_back({table, "from", FormatTime(cap.start())});
     if (cap.end() != 0) out.push_back({table, "until", FormatTime(cap.end())});
   }

@@ -268,6 +268,7 @@ void Snapshot::CutRegion(int region, wire::State& slice) const {
   part.set_fleet_budget(policy().fleet_budget());
   *part.mutable_power_caps() = policy().power_caps();
   if (policy().has_fleet_budget_lanes()) part.set_fleet_budget_lanes(policy().fleet_budget_lanes());
+  if (policy().has_fleet_budget_kw()) part.set_fleet_budget_kw(policy().fleet_budget_kw());
   for (const wire::Cap& whole : state_->caps()) {
     wire::Cap& cap = *slice.add_caps();
     cap.set_region(whole.region());

@@ -4,6 +4,7 @@
 
 #include "tariff/policy/budgets.h"
 #include "tariff/policy/census_rows.h"
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/process_drains.h"
 #include "tariff/policy/snapshot.h"
@@ -24,6 +25,7 @@ void CarryPricesAndRoutes(const wire::State& before, wire::State& after) {
   plan.set_planner_peers(before.plan().planner_peers());
   plan.set_epoch(before.plan().epoch());
   plan.set_fleet_price(before.plan().fleet_price());
+  plan.set_budget_price(before.plan().budget_price());
   const bool routes_hold = same_regions && policy.max_abroad_share() == before.policy().max_abroad_share() &&
                            policy.has_max_abroad_share() == before.policy().has_max_abroad_share();
   if (routes_hold) *plan.mutable_products() = before.plan().products();
@@ -43,6 +45,21 @@ void CarryPricesAndRoutes(const wire::State& before, wire::State& after) {
       if (!old.class_wishes().empty())
         region.add_class_wishes(old_class < old.class_wishes_size() ? old.class_wishes(old_class) : 0);
     }
+  }
+}
+
+// The figures of the plan that are in weighted lanes. The next plan makes them exact.
+void ReweighPlan(const wire::Policy& before, wire::State& after) {
+  const wire::Policy& policy = after.policy();
+  if (LaneWeights(before) == LaneWeights(policy)) return;
+  after.mutable_plan()->clear_budget_price();
+  for (wire::Plan::Region& region : *after.mutable_plan()->mutable_regions()) {
+    double wish = 0;
+    for (int hardware = 0; hardware < region.class_wishes_size(); ++hardware)
+      wish += region.class_wishes(hardware) * LaneWeight(policy, hardware);
+    if (region.wish() > 0) region.set_stranded(region.stranded() * wish / region.wish());
+    region.set_wish(wish);
+    region.clear_budget_price();
   }
 }
 
@@ -79,6 +96,7 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   plan.set_former_deadline_ms(std::max(before.plan().former_deadline_ms(), before.policy().deadline_ms()));
   plan.set_restored_version(before.plan().restored_version());
   CarryPricesAndRoutes(before, after);
+  ReweighPlan(before.policy(), after);
   CarryCaps(before, after);
   CarryCensus(before, after);
   FitWishes(after);

@@ -13,6 +13,7 @@
 #include "tariff/economy/pipelines.h"
 #include "tariff/policy/budgets.h"
 #include "tariff/policy/fault_finder.h"
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/packing.h"
 #include "tariff/policy/products.h"
@@ -133,11 +134,28 @@ class Checker : FaultFinder {
     }
   }
 
+  void Lanes(Path path, double value) {
+    if (!(value > 0 && std::isfinite(value)))
+      Fail(path, "must be a number of lanes above 0, not ", FormatNumber(value));
+    if (StatesWatts(policy_))
+      Fail(path, "counts lanes, but the classes state `watts`; give it in kilowatts or as a share");
+  }
+
+  void Kilowatts(Path path, double value) {
+    if (!(value > 0 && value <= kMaxFactor * kMaxFactor))
+      Fail(path, "must be a number of kilowatts above 0, not ", FormatNumber(value));
+    if (!StatesWatts(policy_))
+      Fail(path,
+           "is in kilowatts, which needs `watts` for every class; state those, or give it in lanes or as a "
+           "share");
+  }
+
   void Numbers() {
     Within({"deadline_ms"}, policy_.deadline_ms(), 1, kMaxMillis);
     Share({"host_budget"}, policy_.host_budget());
     Share({"fleet_budget"}, policy_.fleet_budget());
     if (policy_.has_fleet_budget_lanes()) Lanes({"fleet_budget_lanes"}, policy_.fleet_budget_lanes());
+    if (policy_.has_fleet_budget_kw()) Kilowatts({"fleet_budget_kw"}, policy_.fleet_budget_kw());
     Within({"max_abroad_share"}, policy_.max_abroad_share(), 0, 1);
     Within({"sample_share"}, policy_.sample_share(), 0, 1);
     for (const auto& [surface, weight] : policy_.surface_weights()) {
@@ -210,6 +228,9 @@ class Checker : FaultFinder {
   void Classes() {
     for (const auto& hardware : policy_.classes()) {
       Within({"classes", hardware.name(), "lanes"}, hardware.lanes(), 1, kMaxLanes);
+      if (hardware.has_watts()) Within({"classes", hardware.name(), "watts"}, hardware.watts(), 0.1, 1e5);
+      if (!hardware.has_watts() && std::ranges::any_of(policy_.classes(), &Policy::HardwareClass::has_watts))
+        Fail({"classes", hardware.name(), "watts"}, "is missing; give it for every class or for none");
       for (const auto& [scorer, speed] : hardware.speed()) {
         const Path path = {"classes", hardware.name(), "speed", scorer};
         const auto has_it = [&name = scorer](const ListedProduct& product) {
@@ -225,6 +246,7 @@ class Checker : FaultFinder {
     for (const auto& region : policy_.regions()) {
       Share({"regions", region.name(), "budget"}, region.budget());
       if (region.has_budget_lanes()) Lanes({"regions", region.name(), "budget_lanes"}, region.budget_lanes());
+      if (region.has_budget_kw()) Kilowatts({"regions", region.name(), "budget_kw"}, region.budget_kw());
       Within({"regions", region.name(), "gateways"}, region.gateways(), 0, kMaxFactor);
       for (const auto& [hardware, hosts] : region.hosts()) {
         const Path path = {"regions", region.name(), "hosts", hardware};
@@ -333,8 +355,9 @@ class Checker : FaultFinder {
     for (const Policy::PowerCap& cap : policy_.power_caps()) {
       if (!cap.region().empty())
         Refers({"caps", cap.name(), "region"}, policy_.regions(), "region", cap.region());
-      cap.has_lanes() ? Lanes({"caps", cap.name(), "budget_lanes"}, cap.lanes())
-                      : Share({"caps", cap.name(), "budget"}, cap.share());
+      if (cap.has_lanes()) Lanes({"caps", cap.name(), "budget_lanes"}, cap.lanes());
+      if (cap.has_kw()) Kilowatts({"caps", cap.name(), "budget_kw"}, cap.kw());
+      if (!cap.has_lanes() && !cap.has_kw()) Share({"caps", cap.name(), "budget"}, cap.share());
       if (std::min(cap.start(), cap.end()) < 0 || std::max(cap.start(), cap.end()) > kLatest)
         Fail({"caps", cap.name()}, "its times must lie in the years 1970 to 9999");
       if (cap.end() != 0 && cap.end() <= cap.start())

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "tariff/policy/crew_size.h"
+#include "tariff/policy/lane_weights.h"
 #include "tariff/policy/overload.h"
 
 namespace tariff {
@@ -48,19 +49,21 @@ std::vector<double> KeptLanes(const wire::State& state) {
     demand.push_back(region.demand());
     times_left.push_back(FromMillis(region.time_left_ms()));
     for (int hardware = 0; hardware < region.class_wishes_size(); ++hardware)
-      sources.push_back({index, region.class_wishes(hardware), YieldOf(region, hardware)});
+      sources.push_back({index, region.class_wishes(hardware), YieldOf(region, hardware),
+                         LaneWeight(state.policy(), hardware)});
   }
   if (fitting == 0 || fitting >= std::accumulate(demand.begin(), demand.end(), 0.0)) return kept;
   return DivideForBaselines(state.policy(), sources, demand, budgets, {}, times_left);
 }
 
 // Takes first from the classes that answer the fewest baselines, if those are short of room, and otherwise
-// from those whose lane time is worth least.
-void Shrink(double lanes, Region& region) {
+// from those whose lane time is worth least. Both are for their weight.
+void Shrink(const wire::Policy& policy, double lanes, Region& region) {
   const double fitting = Fitting(region, lanes);
   const bool is_short = fitting > 0 && fitting < region.demand();
   const auto merit = [&](int hardware) {
-    return is_short ? YieldOf(region, hardware) : region.class_prices(hardware);
+    return (is_short ? YieldOf(region, hardware) : region.class_prices(hardware)) /
+           LaneWeight(policy, hardware);
   };
   std::vector<int> order(region.class_wishes_size());
   std::iota(order.begin(), order.end(), 0);
@@ -68,9 +71,10 @@ void Shrink(double lanes, Region& region) {
   double excess = region.wish() - lanes;
   for (const int hardware : order) {
     if (merit(hardware) == merit(order.back())) break;
-    const double wish = region.class_wishes(hardware);
+    const double weight = LaneWeight(policy, hardware);
+    const double wish = region.class_wishes(hardware) * weight;
     const double taken = std::min(excess, is_short ? wish : (1 - kLeastAllowance) * wish);
-    region.set_class_wishes(hardware, static_cast<float>(wish - taken));
+    region.set_class_wishes(hardware, static_cast<float>((wish - taken) / weight));
     excess -= taken;
   }
   for (float& wish : *region.mutable_class_wishes())
@@ -94,7 +98,7 @@ void FitWishes(wire::State& state) {
   if (!cut && !passes(all, caps.back())) return;
   for (int index = 0; const double lanes : KeptLanes(state)) {
     Region& region = *state.mutable_plan()->mutable_regions(index++);
-    if (lanes < region.wish()) Shrink(lanes, region);
+    if (lanes < region.wish()) Shrink(state.policy(), lanes, region);
   }
 }
 

@@ -73,7 +73,8 @@ function describeCap(cap) {
   /** @param {string} word @param {string} seconds 0 for none */
   const when = (word, seconds) =>
     Number(seconds) ? ` ${word} ${new Date(1000 * Number(seconds)).toISOString().replace(".000", "")}` : "";
-  return `${cap.name} (${lanes(cap.lanes)} lanes for ${cap.region || "the fleet"}${when("from", cap.start)}${when("until", cap.end)})`;
+  const amount = cap.kw === undefined ? `${lanes(cap.lanes ?? 0)} lanes` : `${lanes(cap.kw)} kW`;
+  return `${cap.name} (${amount} for ${cap.region || "the fleet"}${when("from", cap.start)}${when("until", cap.end)})`;
 }
 
 /** @param {[string, import("./status").Rollout]} entry a product and its staged change or trial */

@@ -95,7 +95,8 @@ export interface Rollout {
 export interface PowerCap {
   name: string;
   region: string;
-  lanes: number;
+  lanes?: number;
+  kw?: number;
   start: string;
   end: string;
 }

@@ -27,17 +27,19 @@ constexpr double kDefaultHostBudget = 0.9;
 constexpr uint32_t kDefaultGateways = 2;
 
 void ReadClass(const Value& entry, Policy::HardwareClass& hardware) {
-  entry.AllowOnly({"lanes", "speed"});
+  entry.AllowOnly({"lanes", "speed", "watts"});
   hardware.set_name(entry.key());
   hardware.set_lanes(entry["lanes"].Count(1));
+  if (const Value watts = entry["watts"]) hardware.set_watts(watts.Number());
   ReadNumbers(entry["speed"], *hardware.mutable_speed());
 }
 
 void ReadRegion(const Value& entry, double host_budget, Policy::Region& region) {
-  entry.AllowOnly({"budget", "budget_lanes", "hosts", "gateways", "rtt_ms"});
+  entry.AllowOnly({"budget", "budget_lanes", "budget_kw", "hosts", "gateways", "rtt_ms"});
   region.set_name(entry.key());
   region.set_budget(entry["budget"].Number(host_budget));
   if (const Value lanes = entry["budget_lanes"]) region.set_budget_lanes(lanes.Number());
+  if (const Value kw = entry["budget_kw"]) region.set_budget_kw(kw.Number());
   for (const Value& hosts : entry["hosts"].Members()) (*region.mutable_hosts())[hosts.key()] = hosts.Count();
   region.set_gateways(entry["gateways"].Count(kDefaultGateways));
   ReadNumbers(entry["rtt_ms"], *region.mutable_rtt_ms());
@@ -60,12 +62,17 @@ void ReadCell(const Value& entry, Policy::Cell& cell) {
 }
 
 void ReadPowerCap(const Value& entry, Policy::PowerCap& cap) {
-  entry.AllowOnly({"region", "budget", "budget_lanes", "from", "until"});
+  entry.AllowOnly({"region", "budget", "budget_lanes", "budget_kw", "from", "until"});
   cap.set_name(entry.key());
   cap.set_region(entry["region"].Text(""));
   const Value lanes = entry["budget_lanes"];
   if (lanes && entry["budget"]) lanes.Fail("give either this or `budget`");
-  lanes ? cap.set_lanes(lanes.Number()) : cap.set_share(entry["budget"].Number());
+  if (const Value kw = entry["budget_kw"]) {
+    if (lanes || entry["budget"]) kw.Fail("give only one of this, `budget` and `budget_lanes`");
+    cap.set_kw(kw.Number());
+  } else {
+    lanes ? cap.set_lanes(lanes.Number()) : cap.set_share(entry["budget"].Number());
+  }
   cap.set_start(entry["from"].Moment());
   cap.set_end(entry["until"].Moment());
 }
@@ -95,11 +102,11 @@ void CheckFormat(const Value& file) {
 
 Policy ReadPolicy(const Value& file) {
   if (file["product"]) file["product"].Fail("makes this one product's file, and the fleet's is needed here");
-  Policy::Product top =
-      ReadProduct(file, std::string(kDefaultProduct),
-                  {"format", "host_budget", "fleet_budget", "fleet_budget_lanes", "max_abroad_share",
-                   "sample_share", "drained", "retired", "surface_weights", "product_weights", "price_floors",
-                   "shares", "products", "classes", "regions", "cells", "caps"});
+  Policy::Product top = ReadProduct(
+      file, std::string(kDefaultProduct),
+      {"format", "host_budget", "fleet_budget", "fleet_budget_lanes", "fleet_budget_kw", "max_abroad_share",
+       "sample_share", "drained", "retired", "surface_weights", "product_weights", "price_floors", "shares",
+       "products", "classes", "regions", "cells", "caps"});
   top.clear_deadline_ms();
   Policy policy;
   SetTable(std::move(top), policy);
@@ -111,6 +118,7 @@ Policy ReadPolicy(const Value& file) {
   policy.set_host_budget(file["host_budget"].Number(kDefaultHostBudget));
   policy.set_fleet_budget(file["fleet_budget"].Number(1));
   if (const Value lanes = file["fleet_budget_lanes"]) policy.set_fleet_budget_lanes(lanes.Number());
+  if (const Value kw = file["fleet_budget_kw"]) policy.set_fleet_budget_kw(kw.Number());
   if (const Value share = file["max_abroad_share"]) policy.set_max_abroad_share(share.Number());
   policy.set_sample_share(file["sample_share"].Number(kDefaultSampleShare));
   ReadNumbers(file["surface_weights"], *policy.mutable_surface_weights());

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "tariff/wire/state.pb.h"
+
+namespace tariff::budget {
+
+// By class: what one busy lane counts for under a cap, above 0 and at most 1. Empty without watts.
+using LaneWeights = std::map<std::string, double, std::less<>>;
+// By class. Lanes under the empty name may be of any.
+using ClassLanes = std::map<std::string, uint64_t, std::less<>>;
+
+// A class that is not known counts for the most that any can.
+inline double WeightOf(const LaneWeights& weights, std::string_view hardware) {
+  const auto found = weights.find(hardware);
+  return found == weights.end() ? 1 : found->second;
+}
+
+// The most of the row's lanes that each class has.
+ClassLanes ClassesOf(const wire::Census& row);
+
+// The most that so many lanes can weigh, if no class has more of them than `most` says. Any beyond those
+// count in full.
+double HeaviestOf(double lanes, const ClassLanes& most, const LaneWeights& weights);
+
+}  // namespace tariff::budget

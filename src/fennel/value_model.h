@@ -36,6 +36,7 @@ class ValueModel final : public tariff::ValueModel {
   void Adopt(const tariff::Catalog& catalog) override;
   absl::Status Estimate(const tariff::v1::RankRequest& request, std::span<float> quality,
                         std::span<float> item_cost_us) override;
+  bool ReadsPayload() const override { return false; }
   std::unique_ptr<tariff::ValueModel> ForProduct(std::string_view /*name*/) override {
     return std::make_unique<ValueModel>(*this);
   }

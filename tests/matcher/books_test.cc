@@ -22,7 +22,7 @@ class MatchersBooks : public testing::Test {
     MakeBlind(snapshot_->pipelines().first().catalog(), work.bid);
     work.bid.gain[1] = gain;
     work.bid.blind = blind;
-    work.bid.study.Edit().set_model(model);
+    work.bid.model = model;
     books_.OnOrder(Time(at), order);
     return order;
   }

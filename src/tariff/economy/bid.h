@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "absl/container/inlined_vector.h"
 #include "tariff/economy/catalog.h"
@@ -23,6 +24,10 @@ struct Bid {
   float value = 0;
   // The estimate is the fallback that ignores the request.
   bool blind = false;
+  // The learned model that made or corrected the estimate, or 0.
+  uint64_t model = 0;
+  // While the product explores: the chance of the study's `explored_depth`, or of there being none.
+  std::optional<float> propensity;
   Rare<wire::Study> study;
   // Quality over the baseline's.
   ByDepthList gain;

@@ -12,6 +12,8 @@ namespace tariff {
 frame::Bid BidOf(const wire::Work& work) {
   frame::Bid bid{.layout = work.layout(), .value = work.value(), .blind = work.blind()};
   if (work.has_study()) bid.study.Edit() = work.study();
+  bid.model = work.study().model();
+  if (work.study().has_propensity()) bid.propensity = work.study().propensity();
   bid.gain.assign(work.gain().begin(), work.gain().end());
   bid.item_cost_us.assign(work.item_cost_us().begin(), work.item_cost_us().end());
   return bid;

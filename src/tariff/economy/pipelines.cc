@@ -49,10 +49,16 @@ Pipelines::Pipelines(const wire::Policy& policy, std::span<const Table> listed, 
     by_layout_[pipeline->id()] = pipeline;
     shortest_deadline_ = std::min(shortest_deadline_, pipeline->deadline());
   }
+  default_ = ByName(kDefaultProduct);
 }
 
-const PipelinePtr& Pipelines::Named(std::string_view name) const {
-  return At(by_name_, name.empty() ? kDefaultProduct : name);
+const PipelinePtr& Pipelines::ByName(std::string_view name) const {
+  if (all_.size() == 1) return first().name() == name ? all_.front() : none_;
+  return At(by_name_, name);
 }
+
+const PipelinePtr& Pipelines::ById(ProductId product) const { return At(by_id_, product); }
+
+const PipelinePtr& Pipelines::ByLayout(uint64_t layout) const { return At(by_layout_, layout); }
 
 }  // namespace tariff

@@ -28,9 +28,13 @@ class Pipelines {
   std::span<const PipelinePtr> all() const { return all_; }
   const Pipeline& first() const { return *all_.front(); }
   // Each is null if there is none. An empty name is `default`.
-  const PipelinePtr& Named(std::string_view name) const;
-  const PipelinePtr& WithId(ProductId product) const { return At(by_id_, product); }
-  const PipelinePtr& WithLayout(uint64_t layout) const { return At(by_layout_, layout); }
+  const PipelinePtr& Named(std::string_view name) const { return name.empty() ? default_ : ByName(name); }
+  const PipelinePtr& WithId(ProductId product) const {
+    return first().product() == product ? all_.front() : ById(product);
+  }
+  const PipelinePtr& WithLayout(uint64_t layout) const {
+    return first().id() == layout ? all_.front() : ByLayout(layout);
+  }
   Duration shortest_deadline() const { return shortest_deadline_; }
   // Whether gateways must know which matcher has which pool: there are several products, or a model is on
   // trial.
@@ -39,6 +43,10 @@ class Pipelines {
   }
 
  private:
+  // Requests look their product up several times, so a fleet that has one does without these.
+  const PipelinePtr& ByName(std::string_view name) const;
+  const PipelinePtr& ById(ProductId product) const;
+  const PipelinePtr& ByLayout(uint64_t layout) const;
   template <class Key>
   const PipelinePtr& At(const absl::flat_hash_map<Key, PipelinePtr>& index, const Key& key) const {
     const auto found = index.find(key);
@@ -50,11 +58,12 @@ class Pipelines {
   absl::flat_hash_map<ProductId, PipelinePtr> by_id_;
   absl::flat_hash_map<uint64_t, PipelinePtr> by_layout_;
   Duration shortest_deadline_ = Duration::max();
+  PipelinePtr default_;
   PipelinePtr none_;
 };
 
 // A role's state for each product. It is visited in the order of names, so simulations repeat. A T never
-// moves.
+// moves. Even its lookups are for one thread at a time.
 template <class T>
 class ByProduct {
  public:
@@ -64,6 +73,7 @@ class ByProduct {
              absl::FunctionRef<void(T&, const PipelinePtr&)> changed) {
     absl::erase_if(entries_, [&](const auto& entry) { return !pipelines.WithId(entry.first); });
     order_.clear();
+    found_ = nullptr;
     std::vector<Entry*> edited;
     for (const PipelinePtr& pipeline : pipelines.all()) {
       std::unique_ptr<Entry>& entry = entries_[pipeline->product()];
@@ -94,10 +104,17 @@ class ByProduct {
   };
 
   T* Lookup(ProductId product) const {
+    return found_ != nullptr && found_id_ == product ? found_ : Search(product);
+  }
+  [[gnu::noinline]] T* Search(ProductId product) const {
     const auto found = entries_.find(product);
-    return found == entries_.end() ? nullptr : &found->second->value;
+    found_id_ = product;
+    return found_ = found == entries_.end() ? nullptr : &found->second->value;
   }
 
+  // The last lookup, which the next one mostly repeats.
+  mutable ProductId found_id_{};
+  mutable T* found_ = nullptr;
   absl::flat_hash_map<ProductId, std::unique_ptr<Entry>> entries_;
   std::vector<Entry*> order_;
 };

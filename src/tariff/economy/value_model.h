@@ -27,6 +27,10 @@ class ValueModel {
   virtual absl::Status Estimate(const v1::RankRequest& request, std::span<float> quality,
                                 std::span<float> item_cost_us) = 0;
 
+  // Asked after each Adopt. A model that says no gets requests without their payloads, which spares the
+  // gateway a copy of each.
+  virtual bool ReadsPayload() const { return true; }
+
   // This model is asked only about the product `default`. For each other product, the gateway asks once for a
   // model of its own. With none, that product's requests get the policy's figures, and what is learned.
   virtual std::unique_ptr<ValueModel> ForProduct(std::string_view /*name*/) { return nullptr; }

@@ -48,7 +48,7 @@ void Fields(Is<Call> auto& of, auto& io) {
 }
 
 void Fields(Is<Bid> auto& of, auto& io) {
-  io.Fixed(of.layout, of.value, of.blind);
+  io.Fixed(of.layout, of.value, of.blind, of.model, of.propensity);
   io.Tail("study", of.study);
   io.template List<kMaxDepths>("list of gains", of.gain);
   io.template List<kMaxScorers>("list of costs", of.item_cost_us);

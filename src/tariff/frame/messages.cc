@@ -73,6 +73,8 @@ void Put(const Work& from, wire::Message& message) {
   work.set_value(from.bid.value);
   work.set_blind(from.bid.blind);
   if (from.bid.study) *work.mutable_study() = *from.bid.study;
+  if (from.bid.model != 0) work.mutable_study()->set_model(from.bid.model);
+  if (from.bid.propensity) work.mutable_study()->set_propensity(*from.bid.propensity);
   work.mutable_gain()->Assign(from.bid.gain.begin(), from.bid.gain.end());
   work.mutable_item_cost_us()->Assign(from.bid.item_cost_us.begin(), from.bid.item_cost_us.end());
   work.set_entry_region(from.entry.region);

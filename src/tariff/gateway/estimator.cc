@@ -112,6 +112,7 @@ void Estimator::Adopt(const SnapshotPtr& snapshot, std::string_view region) {
   if (model_ != nullptr && (edited || !model_ready_)) {
     model_ready_ = Guarded([&] {
                      model_->Adopt(catalog());
+                     reads_payload_ = model_->ReadsPayload();
                      return absl::OkStatus();
                    }).ok();
   }
@@ -172,6 +173,7 @@ absl::Status Estimator::AskModel(const frame::Request& request) {
   // Only a host parses the candidates.
   frame::Request shown = request;
   shown.candidates.reset();
+  if (!reads_payload_) shown.payload = {};
   frame::Fill(shown, asked_).IgnoreError();
   return Guarded([&] { return model_->Estimate(asked_, quality_, item_cost_us_); });
 }
@@ -269,7 +271,7 @@ void Estimator::Refine(frame::Work& work, float own_value, bool sound) {
       observer_.Draw(work.bid.study->has_explored_depth() || work.bid.study->holdout())) {
     work.bid.study.Edit().set_measure(true);
   }
-  if (learned_.HasGains(supplied)) work.bid.study.Edit().set_model(observer_.model().origin());
+  if (learned_.HasGains(supplied)) work.bid.model = observer_.model().origin();
   if (!sound || !(work.bid.study->measure() || work.request.receipt)) return;
   wire::Study& study = work.bid.study.Edit();
   study.mutable_supplied_cost_us()->Add(item_cost_us_.begin(), item_cost_us_.end());

@@ -80,6 +80,7 @@ class Estimator {
   ValueModel* model_;
   // It has adopted this pipeline. Otherwise it may still write by the positions of an older one.
   bool model_ready_ = false;
+  bool reads_payload_ = true;
   SnapshotPtr snapshot_;
   PipelinePtr pipeline_;
   // The request in hand, as the model takes it, and its caller's estimate.

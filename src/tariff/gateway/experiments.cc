@@ -59,7 +59,7 @@ void Experiments::Adopt(const Snapshot& snapshot, const PipelinePtr& pipeline) {
 }
 
 void Experiments::OnAnswer(const frame::Work& work, const frame::Answer& answer) {
-  if (!work.bid.study->has_propensity() && !judging_cost_) return;
+  if (!work.bid.propensity && !judging_cost_) return;
   const int served =
       pipeline_->SeenBy(work.bid.study->candidate()).FindDepth(answer.depth).value_or(kBaseline);
   mean_cost_ += (costs_[served] - mean_cost_) / kCostMemory;
@@ -146,10 +146,10 @@ bool Experiments::Explore(const wire::Guidance& guidance, DepthSet offered, fram
     sum += share;
     if (draw >= sum) continue;
     work.bid.study.Edit().set_explored_depth(depth);
-    work.bid.study.Edit().set_propensity(share);
+    work.bid.propensity = share;
     return true;
   }
-  if (sum > 0) work.bid.study.Edit().set_propensity(static_cast<float>(1 - sum));
+  if (sum > 0) work.bid.propensity = static_cast<float>(1 - sum);
   return false;
 }
 

@@ -95,7 +95,7 @@ void Books::KeepToOneUnit(Time now, Account& account, frame::Work& work) {
   const wire::Study& study = *work.bid.study;
   if (study.holdout() || study.has_explored_depth()) return;
   account.real_gains.Update(now, account.pipeline->catalog());
-  if (!work.bid.blind || study.model() != 0) {
+  if (!work.bid.blind || work.bid.model != 0) {
     if (!study.partial()) account.real_gains.Add(work.bid.gain, ~DepthSet{0});
     return;
   }

@@ -30,10 +30,10 @@ void AddCosts(const Catalog& catalog, const v1::Measured& measured, nlohmann::or
 
 void AddReasons(const Decision& decision, nlohmann::ordered_json& line) {
   const wire::Study& study = *decision.work.bid.study;
-  line["model"] = study.model();
+  line["model"] = decision.work.bid.model;
   line["holdout"] = study.holdout();
   if (study.candidate()) line["staged"] = true;
-  line["propensity"] = study.has_propensity() ? study.propensity() : 1;
+  line["propensity"] = decision.work.bid.propensity.value_or(1);
   if (study.has_explored_depth() && std::cmp_less(study.explored_depth(), decision.catalog.depth_count())) {
     line["explored_depth"] = decision.catalog.depths()[study.explored_depth()].name;
   }

@@ -32,7 +32,7 @@ frame::Work Assign(const wire::Policy& policy, const wire::Guidance& guidance, D
   experiments.Adopt(*snapshot, snapshot->pipelines().Named(""));
   frame::Work work;
   work.bid.gain.resize(3, 0);
-  experiments.Assign(guidance, offered, 1, work);
+  experiments.Assign(Guide(guidance), offered, 1, work);
   return work;
 }
 
@@ -74,7 +74,7 @@ int Deepened(const wire::State& state, float explore_share, float price) {
   for (int turn = 0; turn < 4000; ++turn) {
     frame::Work work;
     work.bid.gain.resize(3, 0);
-    experiments.Assign(guidance, 0b111, 1, work);
+    experiments.Assign(Guide(guidance), 0b111, 1, work);
     const bool bought =
         work.bid.value * work.bid.gain[kDeep] > price * (costs[kDeep] - costs[kBaseline]).amount;
     deepened += bought ? 1 : 0;
@@ -118,7 +118,7 @@ TEST(Experiments, AJudgeTakesAtMostItsShareOfTheRequests) {
   for (int turn = 0; turn < 10'000; ++turn) {
     frame::Work work;
     work.bid.gain.resize(3, 0);
-    experiments.Assign(guidance, 0b111, 1, work);
+    experiments.Assign(Guide(guidance), 0b111, 1, work);
     experiments.OnAnswer(work, deepest);
   }
   EXPECT_NEAR(experiments.explored(), 1000, 100);

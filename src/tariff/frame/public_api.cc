@@ -135,8 +135,7 @@ Response TakeResponse(v1::RankResponse& response) {
   return view;
 }
 
-absl::Status Fill(const Request& view, v1::RankRequest& request) {
-  request.Clear();
+void Refill(const Request& view, v1::RankRequest& request) {
   request.set_request_id(view.request_id);
   request.set_user_id(view.user_id);
   request.set_affinity_key(view.affinity_key);
@@ -144,12 +143,18 @@ absl::Status Fill(const Request& view, v1::RankRequest& request) {
   request.set_answer_items(view.answer_items);
   request.set_explain(view.explain);
   request.set_receipt(view.receipt);
-  // An empty text would still be allocated.
-  if (!view.product.empty()) request.mutable_product()->assign(view.product);
-  if (!view.surface.empty()) request.mutable_surface()->assign(view.surface);
-  if (!view.traceparent.empty()) request.mutable_traceparent()->assign(view.traceparent);
-  if (!view.payload.empty()) request.mutable_payload()->assign(view.payload);
+  // An empty text would still be allocated, and most are the same as the last.
+  if (view.product != request.product()) request.mutable_product()->assign(view.product);
+  if (view.surface != request.surface()) request.mutable_surface()->assign(view.surface);
+  if (view.traceparent != request.traceparent()) request.mutable_traceparent()->assign(view.traceparent);
+  if (!view.payload.empty() || !request.payload().empty()) request.mutable_payload()->assign(view.payload);
+  request.clear_features();
   Unpack(view.features, *request.mutable_features());
+}
+
+absl::Status Fill(const Request& view, v1::RankRequest& request) {
+  request.Clear();
+  Refill(view, request);
   if (view.estimate && !Read(*view.estimate, *request.mutable_estimate()))
     return absl::InvalidArgumentError("the estimate cannot be parsed");
   if (view.candidates && !Read(*view.candidates, *request.mutable_candidates()))

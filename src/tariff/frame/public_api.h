@@ -23,6 +23,8 @@ Response TakeResponse(v1::RankResponse& response);
 // These reuse the message's memory, and clear all that it held. The first fails if a serialized part is
 // damaged.
 absl::Status Fill(const Request& view, v1::RankRequest& request);
+// The same without the serialized parts, and quicker, for a message that nothing else has written to.
+void Refill(const Request& view, v1::RankRequest& request);
 void Fill(const Answer& view, v1::Answer& answer);
 void Fill(const Refusal& view, v1::Refusal& refusal);
 void Fill(const Response& view, v1::RankResponse& response);

@@ -306,6 +306,7 @@ void Calls::OnAnswer(Time now, Inquiry& call, frame::Reply& reply) {
       answer.tail.Edit().mutable_explanation()->set_stop(v1::Explanation::PRESSURE);
   }
   call.lane_time = reply.lane_time.value_or(Duration{});
+  call.depth = reply.depth;
   call.usage->answers += 1;
   call.usage->lane_seconds += Seconds(call.lane_time);
   if (reply.depth < call.work.bid.gain.size())
@@ -362,7 +363,7 @@ void Calls::Respond(Time now, Inquiry& call, frame::Response& response) {
   frame::Outcome& outcome = response.outcome;
   const Duration took = now - call.arrived;
   if (std::optional<frame::Answer>& answer = outcome.answer) {
-    parts_.estimators.OnAnswer(call.product, call.work, *answer, response.provisional);
+    parts_.estimators.OnAnswer(call.product, call.work, *answer, response.provisional, call.depth);
     if (answer->tail->has_explanation())
       answer->tail.Edit().mutable_explanation()->set_gateway_ms(Millis(took));
   }

@@ -47,8 +47,9 @@ struct Inquiry : OpenRequest {
   int region = -1;
   // It counts in that region's window.
   bool in_window = false;
-  // As its final reply states it.
+  // As its final reply states them.
   Duration lane_time{};
+  uint32_t depth = kBaseline;
   // Set once it has started.
   Usage::Sums* usage = nullptr;
   std::unique_ptr<HeldBaseline> baseline;

@@ -3,15 +3,14 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <utility>
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/estimate.h"
 #include "tariff/economy/forced_depth.h"
-#include "tariff/economy/utf8.h"
-#include "tariff/frame/layout.h"
 #include "tariff/frame/public_api.h"
-#include "tariff/gateway/gateway.h"
+#include "tariff/gateway/request_check.h"
 #include "tariff/learn/mean_gains.h"
 
 namespace tariff {
@@ -46,34 +45,6 @@ std::string Quote(const std::string& name) {
   return absl::StrCat("'", absl::CEscape(name.substr(0, 64)), "'");
 }
 
-absl::Status Check(const frame::Request& request) {
-  if (!(request.value >= 0 && request.value <= kMaxValue)) {
-    return Malformed("value must be a number from 0 to ", kMaxValue, ", not ", request.value);
-  }
-  if (request.surface.size() > kMaxSurfaceBytes) {
-    return Malformed("surface is longer than ", kMaxSurfaceBytes, " bytes");
-  }
-  if (request.payload.size() > kMaxPayloadBytes) {
-    return Malformed("payload is ", request.payload.size(), " bytes, and the limit is ", kMaxPayloadBytes);
-  }
-  if (request.features.size() > kMaxFeatures) {
-    return Malformed("there are ", request.features.size(), " features, and the limit is ", kMaxFeatures);
-  }
-  for (size_t index = 0; index < request.features.size(); ++index) {
-    if (!std::isfinite(request.features[index]))
-      return Malformed("feature ", index, " is not a finite number");
-  }
-  // A plain caller's request has met none of a frame's limits yet.
-  if (request.traceparent.size() > frame::kMaxNameBytes)
-    return Malformed("traceparent is longer than ", frame::kMaxNameBytes, " bytes");
-  if (request.candidates && request.candidates->size() > frame::kMaxBytes)
-    return Malformed("the candidates are ", request.candidates->size(), " bytes, and the limit is ",
-                     frame::kMaxBytes);
-  if (!IsUtf8(request.surface)) return Malformed("surface is not UTF-8");
-  if (!IsUtf8(request.traceparent)) return Malformed("traceparent is not UTF-8");
-  return absl::OkStatus();
-}
-
 // The first by name, of those that no arm has. Empty if there is none.
 std::string UnknownName(const Pipeline& pipeline, const v1::Estimate& estimate) {
   const Catalog& catalog = pipeline.catalog();
@@ -104,6 +75,7 @@ v1::Explanation::Stop StopOf(const Pipeline& pipeline, const frame::Work& work, 
 
 void Estimator::Adopt(const SnapshotPtr& snapshot, std::string_view region) {
   snapshot_ = snapshot;
+  weighs_surfaces_ = !snapshot->policy().surface_weights().empty();
   const PipelinePtr& pipeline = snapshot->pipelines().WithId(product_);
   const bool edited = std::exchange(pipeline_, pipeline) != pipeline;
   observer_.Adopt(snapshot, pipeline);
@@ -119,15 +91,14 @@ void Estimator::Adopt(const SnapshotPtr& snapshot, std::string_view region) {
   if (!edited) return;
   guess_ = GuessGains(catalog());
   quality_.resize(catalog().depth_count());
-  item_cost_us_.resize(catalog().scorer_count());
+  no_gains_.resize(catalog().depth_count());
+  no_costs_.resize(catalog().scorer_count());
+  std::ranges::transform(catalog().scorers(), stated_cost_us_.begin(), &Scorer::item_cost_us);
   LayOutModel();
 }
 
 // A name that the policy lacks draws only a warning, or else removing a depth would fail every such caller.
-absl::Status Estimator::ReadCallers(std::string_view serialized, frame::Work& work) {
-  if (!estimate_.ParseFromArray(serialized.data(), static_cast<int>(serialized.size())))
-    return Malformed("the estimate cannot be parsed");
-  const v1::Estimate& estimate = estimate_;
+absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, frame::Work& work) {
   const Catalog& catalog = pipeline_->SeenBy(work.bid.study->candidate());
   size_t known = 0;
   for (int depth = 0; depth < catalog.depth_count(); ++depth) {
@@ -169,25 +140,30 @@ absl::Status Estimator::ReadCallers(std::string_view serialized, frame::Work& wo
   return absl::OkStatus();
 }
 
-absl::Status Estimator::AskModel(const frame::Request& request) {
-  // Only a host parses the candidates.
-  frame::Request shown = request;
-  shown.candidates.reset();
-  if (!reads_payload_) shown.payload = {};
-  frame::Fill(shown, asked_).IgnoreError();
-  return Guarded([&] { return model_->Estimate(asked_, quality_, item_cost_us_); });
+[[gnu::noinline]] absl::Status Estimator::TakeCallers(std::string_view caller, frame::Work& work) {
+  const std::string_view serialized = *std::exchange(work.request.estimate, std::nullopt);
+  if (!estimate_.ParseFromArray(serialized.data(), static_cast<int>(serialized.size())))
+    return Malformed("the estimate cannot be parsed");
+  stated_.reset();
+  absl::Status read = ReadCallers(estimate_, work);
+  if (read.ok() && stated_.any())
+    means_.Forecast(catalog(), {caller, work.request.surface}, stated_, item_costs(), work.bid.study.Edit());
+  return read;
 }
 
-bool Estimator::Write(frame::Work& work, bool from_caller) {
+absl::Status Estimator::AskModel(frame::Request& request) {
+  const std::string_view payload = request.payload;
+  if (!reads_payload_) request.payload = {};
+  frame::Refill(request, asked_);
+  request.payload = payload;
+  return Guarded([&] { return model_->Estimate(asked_, quality_, item_costs()); });
+}
+
+[[gnu::noinline]] bool Estimator::WriteGaps(bool from_caller, float* gain) const {
   const Catalog& catalog = pipeline_->catalog();
-  if (std::isnan(quality_[kBaseline]) && catalog.states_quality())
-    quality_[kBaseline] = static_cast<float>(pipeline_->table().depths(kBaseline).quality());
-  bool sound = !(std::abs(quality_[kBaseline]) > kMaxQuality);
-  work.bid.gain.resize(catalog.depth_count(), 0);
-  float* const gain = work.bid.gain.data();
+  bool sound = true;
   gain[kBaseline] = 0;
   for (const int index : std::span(catalog.parents_first()).subspan(1)) {
-    gain[index] = quality_[index] - quality_[kBaseline];
     if (std::isnan(gain[index])) {
       const Depth& depth = catalog.depths()[index];
       const float mean_step = depth.blind_gain - catalog.depths()[depth.parent].blind_gain;
@@ -195,92 +171,106 @@ bool Estimator::Write(frame::Work& work, bool from_caller) {
     }
     sound &= std::abs(gain[index]) <= 2 * kMaxQuality;
   }
-  for (int scorer = 0; scorer < catalog.scorer_count() && !from_caller; ++scorer) {
-    const float ratio = item_cost_us_[scorer] / catalog.scorers()[scorer].item_cost_us;
-    sound &= ratio >= 1 / kCostTolerance && ratio <= kCostTolerance;
-  }
-  for (const Stage& stage : catalog.depths()[kBaseline].stages) {
-    const float stated = catalog.scorers()[stage.scorer].item_cost_us;
-    float& cost = item_cost_us_[stage.scorer];
-    if (!from_caller)
-      cost = std::clamp(cost, stated / kBaselineCostTolerance, stated * kBaselineCostTolerance);
-  }
-  work.bid.item_cost_us.assign(item_cost_us_.begin(), item_cost_us_.end());
+  return sound;
+}
+
+bool Estimator::Write(frame::Work& work, bool from_caller) {
+  const Catalog& catalog = pipeline_->catalog();
+  if (std::isnan(quality_[kBaseline]) && catalog.states_quality())
+    quality_[kBaseline] = static_cast<float>(pipeline_->table().depths(kBaseline).quality());
+  const float baseline = quality_[kBaseline];
   work.bid.layout = catalog.layout();
+  work.bid.gain = ByDepthList(no_gains_);
+  work.bid.item_cost_us = ByScorerList(no_costs_);
+  float* __restrict const gain = work.bid.gain.data();
+  // A count, so that the compiler takes several depths at once. No NaN passes the test.
+  int odd = 0;
+  for (size_t depth = 0; depth < quality_.size(); ++depth) {
+    gain[depth] = quality_[depth] - baseline;
+    odd += std::abs(gain[depth]) <= 2 * kMaxQuality ? 0 : 1;
+  }
+  bool sound = (odd == 0 || WriteGaps(from_caller, gain)) && !(std::abs(baseline) > kMaxQuality);
+  if (from_caller) return sound;
+  const float* const stated = stated_cost_us_.data();
+  float* const cost = item_cost_us_.data();
+  for (size_t scorer = 0; scorer < no_costs_.size(); ++scorer) {
+    const float ratio = cost[scorer] / stated[scorer];
+    if (!(ratio >= 1 / kCostTolerance && ratio <= kCostTolerance)) sound = false;
+  }
+  for (const auto [scorer, items] : catalog.depths()[kBaseline].stages) {
+    cost[scorer] = std::clamp(cost[scorer], stated[scorer] / kBaselineCostTolerance,
+                              stated[scorer] * kBaselineCostTolerance);
+  }
   return sound;
 }
 
 absl::Status Estimator::Estimate(frame::Work& work, std::string_view caller) {
-  const frame::Request& request = work.request;
-  if (absl::Status checked = Check(request); !checked.ok()) return checked;
+  frame::Request& request = work.request;
+  if (absl::Status checked = CheckRequest(request); !checked.ok()) return checked;
   std::ranges::fill(quality_, std::bit_cast<float>(kUnwritten));
-  std::ranges::transform(catalog().scorers(), item_cost_us_.begin(), &Scorer::item_cost_us);
+  item_cost_us_ = stated_cost_us_;
   offered_ = ~DepthSet{0};
-  stated_.reset();
-  absl::Status estimated;
-  if (request.estimate) {
-    estimated = ReadCallers(*request.estimate, work);
-  } else if (model_ready_) {
-    estimated = AskModel(request);
+  const bool from_caller = request.estimate.has_value();
+  bool sound = from_caller || model_ready_;
+  if (sound) {
+    absl::Status estimated = from_caller ? TakeCallers(caller, work) : AskModel(request);
+    sound = estimated.ok();
+    if (!sound && absl::IsInvalidArgument(estimated)) return estimated;
   }
-  if (absl::IsInvalidArgument(estimated)) return estimated;
-  if (stated_.any())
-    means_.Forecast(catalog(), {caller, request.surface}, stated_, item_cost_us_, work.bid.study.Edit());
 
-  const float own_value = OwnValue(*snapshot_, request);
+  const float own_value =
+      weighs_surfaces_ ? OwnValue(*snapshot_, request) : static_cast<float>(request.value);
   const float value = WeightedValue(*pipeline_, own_value);
   valued_ = std::min(valued_ + 1, kValueMemory);
   mean_value_ += (value - mean_value_) / valued_;
   work.bid.value = value;
   const bool no_qualities = std::ranges::all_of(quality_, [](float quality) { return std::isnan(quality); });
   const bool unwritten = std::bit_cast<uint32_t>(quality_[kBaseline]) == kUnwritten;
-  const bool sound =
-      estimated.ok() && (request.estimate || model_ready_) && Write(work, request.estimate.has_value());
+  sound = sound && Write(work, from_caller);
   left_alone_ = sound && unwritten;
   if (!sound || no_qualities || std::isnan(quality_[kBaseline])) FillBlind(work);
-  if (sound) std::ranges::copy(item_cost_us_, work.bid.item_cost_us.begin());
+  if (sound) std::ranges::copy(item_costs(), work.bid.item_cost_us.begin());
   gain_repeats_.Add(work.bid.gain);
   cost_repeats_.Add(work.bid.item_cost_us);
   Refine(work, own_value, sound);
-  work.request.estimate.reset();
   return absl::OkStatus();
 }
 
-void Estimator::FillBlind(frame::Work& work) const {
+[[gnu::noinline]] void Estimator::FillBlind(frame::Work& work) const {
   MakeBlind(catalog(), work.bid);
   if (catalog().states_quality()) return;
-  const auto& fleets = observer_.guidance().mean_gain();
+  const auto& fleets = observer_.guidance()->mean_gain();
   if (!fleets.empty()) return work.bid.gain.assign(fleets.begin(), fleets.end());
   std::ranges::copy(guess_, work.bid.gain.begin());
 }
 
 void Estimator::Refine(frame::Work& work, float own_value, bool sound) {
   const bool supplied = !work.bid.blind;
-  const std::span<float> gains(work.bid.gain);
-  ByDepth before;
-  std::ranges::copy(gains, before.begin());
-  learned_.Apply(catalog(), work.request, own_value, supplied, gains, work.bid.item_cost_us);
-  OfferOnly(catalog(), offered_, work.bid);
+  if (learned_.Changes(supplied))
+    learned_.Apply(catalog(), work.request, own_value, supplied, work.bid.gain, work.bid.item_cost_us);
+  if (~offered_ != 0) OfferOnly(catalog(), offered_, work.bid);
   observer_.Count(work, offered_);
   // With no model at all, the caller's value is the only guide there will be.
   if (model_ != nullptr && !sound) work.bid.value = mean_value_;
 
   pipeline_->staged() ? AssignInArm(work)
                       : experiments_.Assign(observer_.guidance(), offered_, mean_value_, work);
-  if (work.bid.study->judge() ||
-      observer_.Draw(work.bid.study->has_explored_depth() || work.bid.study->holdout())) {
-    work.bid.study.Edit().set_measure(true);
-  }
+  const wire::Study& study = *work.bid.study;
+  const bool measured = study.judge() || observer_.Draw(study.has_explored_depth() || study.holdout());
+  if (measured) work.bid.study.Edit().set_measure(true);
   if (learned_.HasGains(supplied)) work.bid.model = observer_.model().origin();
-  if (!sound || !(work.bid.study->measure() || work.request.receipt)) return;
-  wire::Study& study = work.bid.study.Edit();
-  study.mutable_supplied_cost_us()->Add(item_cost_us_.begin(), item_cost_us_.end());
+  if (sound && (measured || work.request.receipt)) KeepSupplied(supplied, work.bid.study.Edit());
+}
+
+[[gnu::noinline]] void Estimator::KeepSupplied(bool supplied, wire::Study& study) {
+  study.mutable_supplied_cost_us()->Add(item_costs().begin(), item_costs().end());
   if (!supplied) return;
-  study.mutable_supplied_gain()->Add(before.begin(), before.begin() + std::ssize(gains));
+  study.mutable_supplied_gain()->Add(gain_repeats_.last.begin(),
+                                     gain_repeats_.last.begin() + gain_repeats_.size);
   study.set_supplied_baseline(quality_[kBaseline]);
 }
 
-void Estimator::AssignInArm(frame::Work& work) {
+[[gnu::noinline]] void Estimator::AssignInArm(frame::Work& work) {
   const Catalog& own = pipeline_->arm(work.bid.study->candidate()).catalog;
   // A candidate must not seem better for stating higher qualities, or for having less to miss.
   ByDepth common;
@@ -295,14 +285,8 @@ void Estimator::AssignInArm(frame::Work& work) {
     study.mutable_common_gain()->Add(common.begin(), common.begin() + std::ssize(work.bid.gain));
 }
 
-void Estimator::Repeats::Add(absl::Span<const float> estimate) {
-  count += std::ranges::equal(estimate, last) ? 1 : 0;
-  last.assign(estimate.begin(), estimate.end());
-}
-
-void Estimator::OnAnswer(const frame::Work& work, frame::Answer& answer) {
+void Estimator::Study(const frame::Work& work, frame::Answer& answer) {
   if (answer.tail) means_.OnAnswer(catalog(), work.bid, answer.tail->measured());
-  experiments_.OnAnswer(work, answer);
   observer_.OnAnswer(work, answer);
   Complete(work, answer);
 }

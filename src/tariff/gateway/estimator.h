@@ -1,5 +1,9 @@
 #pragma once
 
+#include <algorithm>
+#include <span>
+#include <vector>
+
 #include "absl/status/status.h"
 #include "tariff/cost/source_means.h"
 #include "tariff/economy/value_model.h"
@@ -41,9 +45,15 @@ class Estimator {
   // the qualities alone, blind work is no fault.
   bool FellBack(const frame::Work& work) const { return model_ != nullptr && work.bid.blind && !left_alone_; }
   // Learns from the final answer to `work`, and completes it.
-  void OnAnswer(const frame::Work& work, frame::Answer& answer);
-  // For every answer that goes to the caller, since it may have to make do with a provisional one.
-  void Complete(const frame::Work& work, frame::Answer& answer);
+  // `likely` is the depth that it probably names.
+  void OnAnswer(const frame::Work& work, frame::Answer& answer, uint32_t likely = kBaseline) {
+    experiments_.OnAnswer(work, answer, likely);
+    if (!IsPlain(work, answer)) Study(work, answer);
+  }
+  // Completes a provisional answer, since the caller may have to make do with it.
+  void OnBaseline(const frame::Work& work, frame::Answer& answer) {
+    if (!IsPlain(work, answer)) Complete(work, answer);
+  }
   // The origin of the learned model that it holds.
   uint64_t model() const { return observer_.model().origin(); }
   Observer& observer() { return observer_; }
@@ -58,20 +68,37 @@ class Estimator {
   // Counts the supplied estimates that equal the one before. A model that has gone constant is right on
   // average, so no ratio of observed to predicted shows it.
   struct Repeats {
-    void Add(absl::Span<const float> estimate);
+    void Add(std::span<const float> estimate) {
+      count += estimate.size() == size && std::equal(estimate.begin(), estimate.end(), last.begin()) ? 1 : 0;
+      size = estimate.size();
+      std::ranges::copy(estimate, last.begin());
+    }
 
-    std::vector<float> last;
     uint64_t count = 0;
+    size_t size = 0;
+    ByDepth last{};
   };
 
+  // Whether there is nothing to learn from the answer, and nothing to add to it.
+  static bool IsPlain(const frame::Work& work, const frame::Answer& answer) {
+    return !work.bid.study && !work.request.receipt && !answer.tail;
+  }
+  void Study(const frame::Work& work, frame::Answer& answer);
+  void Complete(const frame::Work& work, frame::Answer& answer);
   const Catalog& catalog() const { return pipeline_->catalog(); }
-  absl::Status ReadCallers(std::string_view serialized, frame::Work& work);
-  absl::Status AskModel(const frame::Request& request);
+  std::span<float> item_costs() { return {item_cost_us_.data(), no_costs_.size()}; }
+  absl::Status TakeCallers(std::string_view caller, frame::Work& work);
+  absl::Status ReadCallers(const v1::Estimate& estimate, frame::Work& work);
+  absl::Status AskModel(frame::Request& request);
   // False if the figures are nonsense.
   bool Write(frame::Work& work, bool from_caller);
+  // For qualities that leave some depths out.
+  bool WriteGaps(bool from_caller, float* gain) const;
   void FillBlind(frame::Work& work) const;
   // Applies the learned model, and any experiment. A `sound` estimate that is blind has only costs.
   void Refine(frame::Work& work, float own_value, bool sound);
+  // For a request that is measured, or wants a receipt.
+  void KeepSupplied(bool supplied, wire::Study& study);
   // Under a rollout, in place of the experiments alone: keeps the request to its arm.
   void AssignInArm(frame::Work& work);
   void LayOutModel();
@@ -87,11 +114,17 @@ class Estimator {
   v1::RankRequest asked_;
   v1::Estimate estimate_;
   std::vector<float> quality_;
-  std::vector<float> item_cost_us_;
+  ByScorer item_cost_us_{};
+  // The policy's.
+  ByScorer stated_cost_us_{};
+  // So that a bid gets its lists in a few fixed steps, where resizing them would loop.
+  ByDepthList no_gains_;
+  ByScorerList no_costs_;
   // The depths that the request in hand may be served at.
   DepthSet offered_ = 0;
   SourceMeans::Scorers stated_;
   bool left_alone_ = false;
+  bool weighs_surfaces_ = false;
   float mean_value_ = 0;
   float valued_ = 0;
   std::vector<float> guess_;

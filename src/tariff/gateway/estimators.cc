@@ -64,16 +64,10 @@ uint64_t Estimators::ModelOf(ProductId product) const {
   return found != nullptr ? found->estimator.model() : 0;
 }
 
-void Estimators::OnAnswer(ProductId product, const frame::Work& work, frame::Answer& answer,
-                          bool provisional) {
-  if (work.bid.study->candidate()) {
-    const Pipeline* pipeline = snapshot_->pipelines().WithId(product).get();
-    answer.depth = renamed_ = CandidatesName(pipeline, std::string(answer.depth));
-    if (answer.tail->has_explanation()) UseCandidatesNames(pipeline, answer.tail.Edit());
-  }
-  Product* found = products_.Find(product);
-  if (found == nullptr) return answer.tail.Edit().clear_measured();
-  provisional ? found->estimator.Complete(work, answer) : found->estimator.OnAnswer(work, answer);
+void Estimators::Rename(ProductId product, frame::Answer& answer) {
+  const Pipeline* pipeline = snapshot_->pipelines().WithId(product).get();
+  answer.depth = renamed_ = CandidatesName(pipeline, std::string(answer.depth));
+  if (answer.tail->has_explanation()) UseCandidatesNames(pipeline, answer.tail.Edit());
 }
 
 Split::Ticket Estimators::Enrol(const Pipeline& pipeline, const frame::Call& call) {

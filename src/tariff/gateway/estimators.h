@@ -24,7 +24,13 @@ class Estimators {
   uint64_t ModelOf(ProductId product) const;
   // Completes an answer for its caller, and learns from a final one. The product may have gone. The answer
   // holds until the next.
-  void OnAnswer(ProductId product, const frame::Work& work, frame::Answer& answer, bool provisional);
+  void OnAnswer(ProductId product, const frame::Work& work, frame::Answer& answer, bool provisional,
+                uint32_t likely) {
+    if (work.bid.study->candidate()) Rename(product, answer);
+    Product* found = products_.Find(product);
+    if (found == nullptr) return answer.tail.Edit().clear_measured();
+    provisional ? found->estimator.OnBaseline(work, answer) : found->estimator.OnAnswer(work, answer, likely);
+  }
   // For work that a rollout counts, after OnAnswer.
   void OnCounted(ProductId product, const Split::Ticket& ticket, const frame::Work& work,
                  const frame::Outcome& outcome, Split::Taken taken);
@@ -50,6 +56,7 @@ class Estimators {
     Estimator estimator;
   };
 
+  void Rename(ProductId product, frame::Answer& answer);
   Product Make(const Pipeline& pipeline);
   absl::Status Report(const v1::Outcomes::Outcome& outcome);
 

@@ -28,6 +28,8 @@ constexpr float kCostMemory = 100;
 // Keeps the holdout apart from any other split of users by the same hash.
 constexpr uint64_t kHoldoutSalt = 0x686f6c646f7574;
 
+float HighBid(float mean_value) { return std::min<float>(kHighBid * mean_value, kMaxValue); }
+
 // Comes before a bid replaces the value or the gains.
 void KeepTrueWorth(frame::Work& work) {
   for (const float gain : work.bid.gain) work.bid.study.Edit().add_true_worth(work.bid.value * gain);
@@ -47,6 +49,7 @@ void Experiments::Adopt(const Snapshot& snapshot, const PipelinePtr& pipeline) {
   pipeline_ = pipeline;
   holdout_salt_ = kHoldoutSalt ^ SaltOf(pipeline->product());
   costs_ = pipeline->catalog().StatedCosts();
+  most_credit_ = std::ranges::max(costs_) * 2;
   holdout_depth_ = pipeline->catalog().FindDepth(pipeline->learning().holdout_depth());
   judging_cost_.reset();
   const wire::Policy::Learning& settings = pipeline->learning();
@@ -58,12 +61,15 @@ void Experiments::Adopt(const Snapshot& snapshot, const PipelinePtr& pipeline) {
   }
 }
 
-void Experiments::OnAnswer(const frame::Work& work, const frame::Answer& answer) {
+void Experiments::OnAnswer(const frame::Work& work, const frame::Answer& answer, uint32_t likely) {
   if (!work.bid.propensity && !judging_cost_) return;
+  const Catalog& catalog = pipeline_->SeenBy(work.bid.study->candidate());
+  const bool as_likely =
+      likely < costs_.size() && !answer.depth.empty() && catalog.depths()[likely].name == answer.depth;
   const int served =
-      pipeline_->SeenBy(work.bid.study->candidate()).FindDepth(answer.depth).value_or(kBaseline);
+      as_likely ? static_cast<int>(likely) : catalog.FindDepth(answer.depth).value_or(kBaseline);
   mean_cost_ += (costs_[served] - mean_cost_) / kCostMemory;
-  credit_ = std::min(credit_ + costs_[served] * exploring_, std::ranges::max(costs_) * 2);
+  credit_ = std::min(credit_ + costs_[served] * exploring_, most_credit_);
   if (const uint32_t depth = work.bid.study->explored_depth(); depth != kBaseline && depth < cuts_.size())
     cuts_[depth] = std::clamp(cuts_[depth] + (std::cmp_equal(served, depth) ? -kRelief : 1), 0.F, kMostCuts);
 }
@@ -75,44 +81,55 @@ Price Experiments::RaisedBid(int depth) {
   return price_ * std::exp2(1 + (cuts_[depth] - kPatience) / kDoubling);
 }
 
-float Experiments::JudgedShare(const wire::Guidance& guidance) const {
+float Experiments::JudgedShare(const Guide& guidance) const {
   const wire::Policy::Learning& settings = pipeline_->learning();
   if (settings.has_frozen_model()) return 0;
   // The share bounds both the lane time that is judged and the requests.
   const float by_depth = std::min(mean_cost_ / *judging_cost_, 1 / static_cast<float>(costs_.size()));
-  return static_cast<float>(settings.judge_share()) * by_depth * KeptShare(guidance.answer_share(), true);
+  return static_cast<float>(settings.judge_share()) * by_depth * KeptShare(guidance->answer_share(), true);
 }
 
-void Experiments::Assign(const wire::Guidance& guidance, DepthSet offered, float mean_value,
-                         frame::Work& work) {
+void Experiments::Assign(const Guide& guidance, DepthSet offered, float mean_value, frame::Work& work) {
   if (pipeline_->pinned_depth()) return;
-  const float high_bid = std::min<float>(kHighBid * mean_value, kMaxValue);
   offered &= pipeline_->catalog().enabled();
   if (pipeline_->staged() &&
-      Fix(pipeline_->arm(work.bid.study->candidate()), guidance, offered, high_bid, work))
+      Fix(pipeline_->arm(work.bid.study->candidate()), guidance, offered, HighBid(mean_value), work))
     return;
-  if (holdout_depth_ && !Has(offered, *holdout_depth_)) {
+  if (holdout_depth_ && HoldOut(guidance, offered, HighBid(mean_value), work)) return;
+  exploring_ = guidance.exploring();
+  const double draw = random_.Uniform();
+  const double share = guidance.ExploringAmong(offered);
+  if (judging_cost_ || draw < share) return Explore(guidance, offered, draw, mean_value, work);
+  if (share > 0) work.bid.propensity = static_cast<float>(1 - share);
+}
+
+bool Experiments::HoldOut(const Guide& guidance, DepthSet offered, float high_bid, frame::Work& work) {
+  if (!Has(offered, *holdout_depth_)) {
     work.bid.study.Edit().set_outside_holdout(true);
-  } else if (holdout_depth_) {
-    if (PlaceOfUser(work.request.user_id, holdout_salt_, random_) < pipeline_->learning().holdout_share()) {
-      work.bid.study.Edit().set_holdout(true);
-      KeepTrueWorth(work);
-      work.bid.value = high_bid;
-      return Steer(*holdout_depth_, offered, guidance.least_gain(), floor_ * kHighBid, work);
-    }
+    return false;
   }
-  exploring_ = std::accumulate(guidance.explore().begin(), guidance.explore().end(), 0.F);
-  if (!Explore(guidance, offered, work)) return;
+  if (!(PlaceOfUser(work.request.user_id, holdout_salt_, random_) < pipeline_->learning().holdout_share()))
+    return false;
+  work.bid.study.Edit().set_holdout(true);
+  KeepTrueWorth(work);
+  work.bid.value = high_bid;
+  Steer(*holdout_depth_, offered, guidance->least_gain(), floor_ * kHighBid, work);
+  return true;
+}
+
+void Experiments::Explore(const Guide& guidance, DepthSet offered, double draw, float mean_value,
+                          frame::Work& work) {
+  if (!DrawDepth(guidance, offered, draw, work.bid)) return;
   ++explored_;
   KeepTrueWorth(work);
   work.bid.study.Edit().set_judge(judging_cost_.has_value());
-  work.bid.value = judging_cost_ ? high_bid : std::max(work.bid.value, mean_value);
+  work.bid.value = judging_cost_ ? HighBid(mean_value) : std::max(work.bid.value, mean_value);
   const auto depth = static_cast<int>(work.bid.study->explored_depth());
-  Steer(depth, offered, guidance.least_gain(), judging_cost_ ? floor_ * kHighBid : RaisedBid(depth), work);
+  Steer(depth, offered, guidance->least_gain(), judging_cost_ ? floor_ * kHighBid : RaisedBid(depth), work);
 }
 
 // The bid is in the gain, so that both arms are still refused and shed by their own values.
-bool Experiments::Fix(const Arm& arm, const wire::Guidance& guidance, DepthSet offered, float high_bid,
+bool Experiments::Fix(const Arm& arm, const Guide& guidance, DepthSet offered, float high_bid,
                       frame::Work& work) const {
   if (!arm.fixed_depth) return false;
   work.bid.study.Edit().set_outside_holdout(true);
@@ -124,7 +141,7 @@ bool Experiments::Fix(const Arm& arm, const wire::Guidance& guidance, DepthSet o
   const float bid = high_bid > 0 ? std::max(high_bid, kHighBid * work.bid.value) : kHighBid;
   work.bid.value = std::max(work.bid.value, bid / kMostGainFactor);
   work.bid.study.Edit().set_explored_depth(*arm.fixed_depth);
-  Steer(*arm.fixed_depth, arm.on_trial ? offered : arm.catalog.enabled(), guidance.least_gain(), floor_,
+  Steer(*arm.fixed_depth, arm.on_trial ? offered : arm.catalog.enabled(), guidance->least_gain(), floor_,
         work);
   // Where the model on trial cannot be had, the request buys what it would have.
   for (int depth = 0; depth < std::ssize(work.bid.gain); ++depth) {
@@ -135,21 +152,20 @@ bool Experiments::Fix(const Arm& arm, const wire::Guidance& guidance, DepthSet o
   return true;
 }
 
-bool Experiments::Explore(const wire::Guidance& guidance, DepthSet offered, frame::Work& work) {
+bool Experiments::DrawDepth(const Guide& guidance, DepthSet offered, double draw, frame::Bid& bid) const {
   const float judged = judging_cost_ ? JudgedShare(guidance) : 0;
-  const int depths = judging_cost_ ? static_cast<int>(work.bid.gain.size()) : guidance.explore_size();
-  const double draw = random_.Uniform();
+  const int depths = judging_cost_ ? static_cast<int>(bid.gain.size()) : guidance->explore_size();
   double sum = 0;
   for (int depth = 0; depth < depths; ++depth) {
     if (!Has(offered, depth)) continue;
-    const float share = judging_cost_ ? judged : guidance.explore(depth);
+    const float share = judging_cost_ ? judged : guidance->explore(depth);
     sum += share;
     if (draw >= sum) continue;
-    work.bid.study.Edit().set_explored_depth(depth);
-    work.bid.propensity = share;
+    bid.study.Edit().set_explored_depth(depth);
+    bid.propensity = share;
     return true;
   }
-  if (sum > 0) work.bid.propensity = static_cast<float>(1 - sum);
+  if (sum > 0) bid.propensity = static_cast<float>(1 - sum);
   return false;
 }
 

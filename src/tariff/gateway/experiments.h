@@ -2,8 +2,8 @@
 
 #include "tariff/economy/random.h"
 #include "tariff/frame/types.h"
+#include "tariff/gateway/guide.h"
 #include "tariff/policy/snapshot.h"
-#include "tariff/wire/learning.pb.h"
 
 namespace tariff {
 
@@ -17,17 +17,21 @@ class Experiments {
 
   void Adopt(const Snapshot& snapshot, const PipelinePtr& pipeline);
   // `offered` are the depths that the caller's estimate allows.
-  void Assign(const wire::Guidance& guidance, DepthSet offered, float mean_value, frame::Work& work);
-  void OnAnswer(const frame::Work& work, const frame::Answer& answer);
+  void Assign(const Guide& guidance, DepthSet offered, float mean_value, frame::Work& work);
+  // `likely` is the depth that the answer probably names.
+  void OnAnswer(const frame::Work& work, const frame::Answer& answer, uint32_t likely = kBaseline);
   uint64_t explored() const { return explored_; }
 
  private:
   // Each returns whether it has picked the request.
-  bool Fix(const Arm& arm, const wire::Guidance& guidance, DepthSet offered, float high_bid,
-           frame::Work& work) const;
-  bool Explore(const wire::Guidance& guidance, DepthSet offered, frame::Work& work);
+  bool Fix(const Arm& arm, const Guide& guidance, DepthSet offered, float high_bid, frame::Work& work) const;
+  bool HoldOut(const Guide& guidance, DepthSet offered, float high_bid, frame::Work& work);
+  // `draw` is from 0 to 1.
+  void Explore(const Guide& guidance, DepthSet offered, double draw, float mean_value, frame::Work& work);
+  // Chooses the depth, if any, and notes the chance of that choice.
+  bool DrawDepth(const Guide& guidance, DepthSet offered, double draw, frame::Bid& bid) const;
   // By depth.
-  float JudgedShare(const wire::Guidance& guidance) const;
+  float JudgedShare(const Guide& guidance) const;
   // What an explorer of `depth` bids at least. An underrated depth would otherwise never be tried.
   Price RaisedBid(int depth);
   // Makes the way to `depth` one step, which gains as much as the best depth would have, or else what
@@ -46,6 +50,7 @@ class Experiments {
   // left.
   float exploring_ = 0;
   Compute credit_;
+  Compute most_credit_;
   std::optional<int> holdout_depth_;
   uint64_t holdout_salt_ = 0;
   // Under a judge, at the policy's figures: what judging each depth once would cost, and an answer's mean

@@ -2,10 +2,8 @@
 
 #include <cmath>
 
-#include "tariff/economy/estimate.h"
 #include "tariff/learn/fair_level.h"
 #include "tariff/learn/model.h"
-#include "tariff/learn/sample.h"
 
 namespace tariff {
 namespace {
@@ -33,10 +31,6 @@ float OwnValue(const Snapshot& snapshot, const frame::Request& request) {
   return static_cast<float>(std::min(kMaxValue, request.value * weight));
 }
 
-float WeightedValue(const Pipeline& pipeline, float own_value) {
-  return std::min(static_cast<float>(kMaxValue), own_value * pipeline.weight());
-}
-
 void Observer::Adopt(const SnapshotPtr& snapshot, const PipelinePtr& pipeline) {
   snapshot_ = snapshot;
   if (pipeline != pipeline_) receipt_layout_ = ReceiptLayout(pipeline->catalog());
@@ -44,13 +38,7 @@ void Observer::Adopt(const SnapshotPtr& snapshot, const PipelinePtr& pipeline) {
   holdout_key_ = pipeline->pinned_depth() ? 0 : HoldoutKey(pipeline->learning());
   if (counts().layout() != catalog().layout()) supplied_ = {};
   outbox_.Follow(pipeline);
-  if (guidance_.layout() != catalog().layout()) guidance_.Clear();
-}
-
-void Observer::Count(const frame::Work& work, DepthSet offered) {
-  counts().set_requests(counts().requests() + 1);
-  if (work.bid.blind) return counts().set_blind(counts().blind() + 1);
-  if (!catalog().states_quality()) supplied_.Add(work.bid.gain, offered);
+  if (guidance_->layout() != catalog().layout()) guidance_ = {};
 }
 
 void Observer::AddMeanGains(Time now) {
@@ -59,11 +47,6 @@ void Observer::AddMeanGains(Time now) {
   counts().clear_gain_sums();
   for (const float gain : supplied_.Mean())
     counts().add_gain_sums(gain * static_cast<float>(counts().gain_count()));
-}
-
-bool Observer::Draw(bool rare) {
-  ++drawn_;
-  return AnswerShare() > 0 && random_.Uniform() < KeptShare(AnswerShare(), rare);
 }
 
 wire::Sample Observer::Describe(const frame::Work& work, int depth) {
@@ -122,7 +105,7 @@ void Observer::Complete(const frame::Work& work, frame::Answer& answer) {
 void Observer::AddMeasured(const frame::Work& work, int depth, const frame::Answer& answer) {
   const v1::Measured& measured = answer.tail->measured();
   const wire::Study& study = *work.bid.study;
-  if (measured.item_cost_us_size() != catalog().scorer_count() || !(guidance_.answer_share() > 0)) return;
+  if (measured.item_cost_us_size() != catalog().scorer_count() || !(guidance_->answer_share() > 0)) return;
   wire::Sample sample = Describe(work, depth);
   sample.set_weight(1 / KeptShare(AnswerShare(), sample.explored()));
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
@@ -147,7 +130,7 @@ absl::Status Observer::Report(wire::Sample& sample) {
   if (absl::Status sound = CheckSample(catalog(), sample); !sound.ok()) return sound;
   counts().set_reported(counts().reported() + 1);
   // The learner may be only a moment away, and an outcome does not come again.
-  const float keep = KeptShare(guidance_.layout() == 0 ? 1 : guidance_.outcome_share(), sample.explored());
+  const float keep = KeptShare(guidance_->layout() == 0 ? 1 : guidance_->outcome_share(), sample.explored());
   // By its id, so that repeating a report does not improve its chance.
   if (Random::ToUnit(sample.id()) < keep) {
     sample.set_weight(1 / keep);
@@ -170,7 +153,7 @@ bool Observer::OnGuidance(Time now, wire::Guidance&& guidance) {
     clock_heard_at_ = now;
   }
   if (Sound(guidance, catalog())) {
-    guidance_ = std::move(guidance);
+    guidance_ = Guide(std::move(guidance));
     guided_at_ = now;
   }
   return newer;
@@ -182,7 +165,7 @@ double Observer::TakeRate(Time now) {
 }
 
 void Observer::Send(Time now, MeshRole& mesh, std::span<const Peer* const> coordinators) {
-  if (now >= guided_at_ + GuidanceLapse(snapshot_->pipelines().all().size())) guidance_.Clear();
+  if (now >= guided_at_ + GuidanceLapse(snapshot_->pipelines().all().size())) guidance_ = {};
   clock_ = ClockAfter(heard_clock_, now - clock_heard_at_);
   AddMeanGains(now);
   if (coordinators.empty()) return;

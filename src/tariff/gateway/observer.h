@@ -1,9 +1,14 @@
 #pragma once
 
+#include <algorithm>
+
+#include "tariff/economy/estimate.h"
 #include "tariff/economy/random.h"
+#include "tariff/gateway/guide.h"
 #include "tariff/learn/mean_gains.h"
 #include "tariff/learn/outbox.h"
 #include "tariff/learn/receipt_layout.h"
+#include "tariff/learn/sample.h"
 
 namespace tariff {
 
@@ -11,7 +16,9 @@ namespace tariff {
 // model.
 float OwnValue(const Snapshot& snapshot, const frame::Request& request);
 // That in the fleet's currency.
-float WeightedValue(const Pipeline& pipeline, float own_value);
+inline float WeightedValue(const Pipeline& pipeline, float own_value) {
+  return std::min(static_cast<float>(kMaxValue), own_value * pipeline.weight());
+}
 
 // A gateway's link to one product's learner. It makes samples of answers and of reported outcomes, sends them
 // up, and holds the guidance and the model that come back. Without a learner it keeps the model, and samples
@@ -22,16 +29,23 @@ class Observer {
 
   void Adopt(const SnapshotPtr& snapshot, const PipelinePtr& pipeline);
   // Empty unless it is fresh and follows the catalog.
-  const wire::Guidance& guidance() const { return guidance_; }
+  const Guide& guidance() const { return guidance_; }
   const wire::Model& model() const { return model_; }
   const ReceiptLayout& receipt_layout() const { return receipt_layout_; }
   wire::Observations& counts() { return outbox_.pending(); }
 
   // Counts a request, and its estimate of the `offered` depths towards the fleet's mean.
-  void Count(const frame::Work& work, DepthSet offered);
+  void Count(const frame::Work& work, DepthSet offered) {
+    counts().set_requests(counts().requests() + 1);
+    if (work.bid.blind) return counts().set_blind(counts().blind() + 1);
+    if (!catalog().states_quality()) supplied_.Add(work.bid.gain, offered);
+  }
   // Whether the answer is to be measured. A `rare` one, whose depth is not the market's, is more likely to
   // be.
-  bool Draw(bool rare);
+  bool Draw(bool rare) {
+    ++drawn_;
+    return AnswerShare() > 0 && random_.Uniform() < KeptShare(AnswerShare(), rare);
+  }
   // Samples what the host measured.
   void OnAnswer(const frame::Work& work, const frame::Answer& answer);
   // Takes that out, and adds the receipt if one was asked for.
@@ -48,7 +62,7 @@ class Observer {
 
  private:
   const Catalog& catalog() const { return pipeline_->catalog(); }
-  float AnswerShare() const { return std::min(guidance_.answer_share(), affordable_); }
+  float AnswerShare() const { return std::min(guidance_->answer_share(), affordable_); }
   std::optional<int> DepthOf(const frame::Work& work, const frame::Answer& answer) const;
   wire::Sample Describe(const frame::Work& work, int depth);
   void AddMeasured(const frame::Work& work, int depth, const frame::Answer& answer);
@@ -64,7 +78,7 @@ class Observer {
   uint32_t holdout_key_ = 0;
   Outbox outbox_;
   MeanGains supplied_;
-  wire::Guidance guidance_;
+  Guide guidance_;
   Time guided_at_ = kLongAgo;
   // Requests since the last tick, and the share of them that a gateway has the time to sample.
   uint64_t drawn_ = 0;

@@ -41,6 +41,8 @@ class LearnedModel {
   LearnedModel(const wire::Model& model, const Catalog& catalog);
 
   bool HasGains(bool supplied) const { return heads_[supplied].gain.has_value(); }
+  // Whether Apply would change anything.
+  bool Changes(bool supplied) const { return HasGains(supplied) || heads_[supplied].cost.has_value(); }
   // Corrects a `supplied` estimate, or replaces a blind one's gains. `catalog` is the constructor's.
   void Apply(const Catalog& catalog, const frame::Request& request, float value, bool supplied,
              std::span<float> gains, std::span<float> item_cost_us) const;

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <utility>
 
+#include "tariff/economy/floats.h"
+
 namespace tariff {
 namespace {
 
@@ -18,6 +20,11 @@ constexpr float kVanished = 0.02F;
 // a caller keeps after a stall does not move all of its requests to other segments.
 constexpr std::array kAges = {1.0F / 9, 1.0F / 4, 9.0F / 16};
 
+float Greatest(simd::Floats four) {
+  four = simd::Max(four, __builtin_shufflevector(four, four, 2, 3, 0, 1));
+  return std::max(four[0], four[1]);
+}
+
 // Half-octaves from 2^-64 up: a float's exponent and the first bit of its mantissa.
 uint32_t Level(float worth_per_cost) {
   return (std::bit_cast<uint32_t>(std::clamp(worth_per_cost, 0x1p-63F, 0x1p64F)) >> 22) - 128;
@@ -26,6 +33,7 @@ uint32_t Level(float worth_per_cost) {
 }  // namespace
 
 uint32_t SegmentOf(const Catalog& catalog, const frame::Bid& bid, Duration time_left, Duration deadline) {
+  using namespace simd;
   std::array<Compute, kMaxScorers> item_costs;
   std::array<Compute, kMaxDepths> costs;
   for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
@@ -33,26 +41,41 @@ uint32_t SegmentOf(const Catalog& catalog, const frame::Bid& bid, Duration time_
   }
   catalog.Costs(item_costs, costs);
 
+  // The last four depths overlap those before. Fewer than four are made up by depths that gain nothing.
+  const int last = std::max(catalog.depth_count() - kWidth, 0);
   const float* gain = bid.gain.data();
-  const int depths = catalog.depth_count();
-  float top_gain = 0;
-  float top_cost = 1e-6F;
-#pragma omp simd reduction(max : top_gain, top_cost)
-  for (int depth = 0; depth < depths; ++depth) {
-    top_gain = gain[depth] > top_gain ? gain[depth] : top_gain;
-    top_cost = costs[depth].amount > top_cost ? costs[depth].amount : top_cost;
+  std::array<float, kWidth> few{};
+  if (last == 0) {
+    std::copy_n(gain, catalog.depth_count(), few.begin());
+    gain = few.data();
+    std::fill(costs.begin() + catalog.depth_count(), costs.begin() + kWidth, Compute{});
   }
-  const float chord = top_gain / top_cost;
-  // Heights above the chord, in 2^20ths of the top gain, with the depth in the low bits.
+  const auto for_each_four = [&](auto visit) {
+    for (int first = 0; first < last; first += kWidth) visit(first, Load(gain + first), Load(&costs[first]));
+    visit(last, Load(gain + last), Load(&costs[last]));
+  };
+  Floats top_gains{};
+  Floats top_costs = Splat(1e-6F);
+  for_each_four([&](int /*first*/, Floats gains, Floats its_costs) {
+    top_gains = Max(gains, top_gains);
+    top_costs = Max(its_costs, top_costs);
+  });
+  const float top_gain = Greatest(top_gains);
+  const float chord = top_gain / Greatest(top_costs);
+  // Heights above the chord, in 2^20ths of the top gain, with the depth in the low bits. With a bit of the
+  // exponent set, they compare as floats do.
+  constexpr int32_t kNormal = 1 << 30;
   const float scale = top_gain > 0 ? 0x1p20F / top_gain : 0;
-  int highest = kBaseline;
-#pragma omp simd reduction(max : highest)
-  for (int depth = 0; depth < depths; ++depth) {
-    const float height = (gain[depth] - chord * costs[depth].amount) * scale;
-    const int ranked = height > 0 && height < 0x1p21F ? static_cast<int>(height) * kMaxDepths + depth : 0;
-    highest = ranked > highest ? ranked : highest;
-  }
-  const auto knee = static_cast<uint32_t>(highest % kMaxDepths);
+  Floats highest{};
+  for_each_four([&](int first, Floats gains, Floats its_costs) {
+    const Floats heights = (gains - chord * its_costs) * scale;
+    const Ints above = (heights > 0) & (heights < 0x1p21F);
+    const Ints whole =
+        __builtin_convertvector(std::bit_cast<Floats>(std::bit_cast<Ints>(heights) & above), Ints);
+    const Ints ranked = whole * kMaxDepths + (Ints{kNormal, kNormal + 1, kNormal + 2, kNormal + 3} + first);
+    highest = Max(std::bit_cast<Floats>(ranked & above), highest);
+  });
+  const uint32_t knee = std::bit_cast<uint32_t>(Greatest(highest)) % kMaxDepths;
 
   const float passed = 1 - static_cast<float>(time_left.count()) / static_cast<float>(deadline.count());
   const auto age =

@@ -20,8 +20,10 @@ constexpr Floats Splat(float value) { return Floats{value, value, value, value};
 inline Floats Min(Floats a, Floats b) { return a < b ? a : b; }
 inline Floats Max(Floats a, Floats b) { return a > b ? a : b; }
 
-template <class Tag>
-Floats Load(const Quantity<Tag>* from) {
+// Of floats, or of quantities.
+template <class Number>
+Floats Load(const Number* from) {
+  static_assert(sizeof(Number) == sizeof(float));
   Floats values;
   std::memcpy(&values, from, sizeof values);
   return values;

@@ -7,12 +7,17 @@ namespace {
 
 // The place of the last key that is no higher, or else 0. Without branches, since each request takes another
 // way.
-int PlaceBelow(const wire::ProductRoutes& routes, DemandKey key) {
-  const uint32_t* keys = routes.keys().data();
-  int below = 0;
-  for (int span = routes.keys_size(); span > 1; span -= span / 2)
-    below += keys[below + span / 2] <= key.bits ? span / 2 : 0;
-  return below;
+size_t PlaceBelow(std::span<const uint32_t> keys, DemandKey key) {
+  const uint32_t* below = keys.data();
+  for (size_t span = keys.size(); span > 1; span -= span / 2)
+    below = below[span / 2] <= key.bits ? below + span / 2 : below;
+  return below - keys.data();
+}
+
+RouteRows RowsOf(const wire::ProductRoutes& routes) {
+  if (routes.keys().empty()) return {};
+  const size_t keys = routes.keys_size();
+  return {{routes.keys().data(), keys}, routes.shares().data(), routes.shares_size() / keys};
 }
 
 }  // namespace
@@ -33,19 +38,29 @@ const wire::ProductRoutes& PlannedRoutes::Of(ProductId product) const {
   return all_fine_ ? wire::ProductRoutes::default_instance() : coarse;
 }
 
+RouteRows RowsFrom(const wire::ProductRoutes& routes, int entry_region) {
+  const RouteRows all = RowsOf(routes);
+  const auto own = std::ranges::equal_range(all.keys, entry_region, {},
+                                            [](uint32_t key) { return DemandKey{key}.entry_region(); });
+  return {{own.begin(), own.end()}, all.shares + (own.begin() - all.keys.begin()) * all.regions, all.regions};
+}
+
 std::span<const uint32_t> SharesOf(const wire::ProductRoutes& routes, DemandKey key) {
-  if (routes.keys().empty()) return {};
-  const size_t regions = routes.shares_size() / routes.keys_size();
-  const auto shares_at = [&](int place) {
-    return std::span(routes.shares().data() + place * regions, regions);
+  return SharesOf(RowsOf(routes), key);
+}
+
+std::span<const uint32_t> SharesOf(const RouteRows& rows, DemandKey key) {
+  if (rows.keys.empty()) return {};
+  const auto shares_at = [&](size_t place) {
+    return std::span(rows.shares + place * rows.regions, rows.regions);
   };
-  const int below = PlaceBelow(routes, key);
-  for (int place = below; place < std::min(below + 2, routes.keys_size()); ++place) {
-    if (DemandKey{routes.keys(place)}.source() == key.source()) return shares_at(place);
+  const size_t below = PlaceBelow(rows.keys, key);
+  for (size_t place = below; place < std::min(below + 2, rows.keys.size()); ++place) {
+    if (DemandKey{rows.keys[place]}.source() == key.source()) return shares_at(place);
   }
   const DemandKey any = DemandKey::Of(key.entry_region(), kAnySegment);
-  const int last = PlaceBelow(routes, any);
-  return routes.keys(last) == any.bits ? shares_at(last) : std::span<const uint32_t>();
+  const size_t last = PlaceBelow(rows.keys, any);
+  return rows.keys[last] == any.bits ? shares_at(last) : std::span<const uint32_t>();
 }
 
 }  // namespace tariff

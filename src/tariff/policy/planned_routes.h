@@ -31,8 +31,18 @@ class PlannedRoutes {
   bool all_fine_;
 };
 
+// Some of a product's keys, and their shares by region.
+struct RouteRows {
+  std::span<const uint32_t> keys;
+  const uint32_t* shares = nullptr;
+  size_t regions = 0;
+};
+// Those of the requests that enter at one region.
+RouteRows RowsFrom(const wire::ProductRoutes& routes, int entry_region);
+
 // A key's shares by region; empty if it is served at home. One that the plan has not seen follows the nearest
 // in worth per cost that had as much time left.
 std::span<const uint32_t> SharesOf(const wire::ProductRoutes& routes, DemandKey key);
+std::span<const uint32_t> SharesOf(const RouteRows& rows, DemandKey key);
 
 }  // namespace tariff

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
 #include <optional>
 #include <utility>
 
@@ -90,10 +91,14 @@ class ShareRouter final : public RegionRouter {
         snapshot->pipelines(), [&](const PipelinePtr&) { return Product{EvenSequence(seed_++)}; },
         [](Product&, const PipelinePtr&) {});
     const PlannedRoutes planned(*snapshot);
-    exports_ = snapshot->plan().regions(home).routes().has_otherwise();
+    routes_ = &snapshot->plan().regions(home).routes();
+    exports_ = routes_->has_otherwise();
     products_.ForEach([&](Product& product, const Pipeline& pipeline) {
-      product.routes = &planned.Of(pipeline.product());
-      exports_ = exports_ || !SharesOf(*product.routes, DemandKey::Of(home, kAnySegment)).empty();
+      const wire::ProductRoutes& routes = planned.Of(pipeline.product());
+      product.rows = RowsFrom(routes, home);
+      product.mean_level = home < routes.mean_levels_size() ? routes.mean_levels(home) : 0;
+      product.coarse = routes.coarse();
+      exports_ = exports_ || !SharesOf(product.rows, DemandKey::Of(home, kAnySegment)).empty();
     });
     planned_lost_ = 0;
     for (int region = 0; region < snapshot->plan().regions_size(); ++region) {
@@ -111,17 +116,16 @@ class ShareRouter final : public RegionRouter {
     const PipelinePtr& pipeline = snapshot_->pipelines().WithLayout(work.bid.layout);
     if (!pipeline) return Nearest(usable);
     work.entry.segment = SegmentOf(pipeline->catalog(), work.bid, work.entry.time_left, pipeline->deadline());
-    const wire::Routes& routes = snapshot_->plan().regions(home_).routes();
     const RegionSet surprises = lost & ~planned_lost_;
     surge_.Count(now, surprises != 0);
 
     // A key draws the same numbers at every gateway.
     Random of_key(work.entry.affinity);
     Random& random = work.entry.affinity != 0 ? of_key : random_;
-    int region = Planned(now, *pipeline, work, routes);
-    if (In(lost, region)) return Displace(routes, region, usable, random);
+    int region = Planned(now, *pipeline, work);
+    if (In(lost, region)) return Displace(region, usable, random);
     if (surprises != 0 && random.Uniform() < surge_.share()) {
-      return Displace(routes, std::countr_zero(surprises), usable, random);
+      return Displace(std::countr_zero(surprises), usable, random);
     }
     work.entry.turnout = region == home_;
     region = Recalled(region, random);
@@ -132,23 +136,28 @@ class ShareRouter final : public RegionRouter {
   struct Product {
     EvenSequence picks;
     Revaluation revaluation{};
-    const wire::ProductRoutes* routes = nullptr;
+    // By the plan, for this gateway's region.
+    RouteRows rows{};
+    double mean_level = 0;
+    bool coarse = false;
   };
 
-  int Planned(Time now, const Pipeline& pipeline, const frame::Work& work, const wire::Routes& of_region) {
+  int Planned(Time now, const Pipeline& pipeline, const frame::Work& work) {
     Product& product = *products_.Find(pipeline.product());
-    const wire::ProductRoutes& routes = *product.routes;
-    uint32_t segment = product.revaluation.AsPlanned(
-        now, work.entry.segment, home_ < routes.mean_levels_size() ? routes.mean_levels(home_) : 0);
-    if (routes.coarse()) segment = Coarsened(pipeline.catalog(), segment);
-    const auto pick = [&](auto shares) {
-      if (shares.empty()) return home_;
-      const double point =
-          work.entry.affinity != 0 ? Random::ToUnit(work.entry.affinity) : product.picks.Next();
-      return Pick(shares, ~RegionSet{0}, point).value_or(home_);
-    };
-    const std::span<const uint32_t> shares = SharesOf(routes, DemandKey::Of(home_, segment));
-    return shares.empty() ? pick(View(of_region.otherwise())) : pick(shares);
+    uint32_t segment = product.revaluation.AsPlanned(now, work.entry.segment, product.mean_level);
+    if (product.coarse) segment = Coarsened(pipeline.catalog(), segment);
+    const std::span<const uint32_t> shares = SharesOf(product.rows, DemandKey::Of(home_, segment));
+    if (shares.empty() && routes_->otherwise().to().empty()) return home_;
+    const double point =
+        work.entry.affinity != 0 ? Random::ToUnit(work.entry.affinity) : product.picks.Next();
+    if (AllAtHome(shares)) return home_;
+    return (shares.empty() ? Pick(View(routes_->otherwise()), ~RegionSet{0}, point)
+                           : Pick(shares, ~RegionSet{0}, point))
+        .value_or(home_);
+  }
+
+  bool AllAtHome(std::span<const uint32_t> shares) const {
+    return !shares.empty() && std::accumulate(shares.begin(), shares.end(), uint64_t{0}) == shares[home_];
   }
 
   int Recalled(int region, Random& random) const {
@@ -162,14 +171,15 @@ class ShareRouter final : public RegionRouter {
     return region;
   }
 
-  int Displace(const wire::Routes& routes, int lost, RegionSet usable, Random& random) const {
-    if (lost >= routes.if_lost_size()) return Nearest(usable);
-    const std::optional<int> region = Pick(View(routes.if_lost(lost)), usable, random.Uniform());
+  [[gnu::noinline]] int Displace(int lost, RegionSet usable, Random& random) const {
+    if (lost >= routes_->if_lost_size()) return Nearest(usable);
+    const std::optional<int> region = Pick(View(routes_->if_lost(lost)), usable, random.Uniform());
     return region ? *region : Nearest(usable);
   }
 
   template <class Share>
-  static std::optional<int> Pick(std::span<const Share> shares, RegionSet among, double point) {
+  [[gnu::noinline]] static std::optional<int> Pick(std::span<const Share> shares, RegionSet among,
+                                                   double point) {
     double total = 0;
     for (int region = 0; region < std::ssize(shares); ++region)
       total += In(among, region) ? shares[region] : 0;
@@ -183,7 +193,7 @@ class ShareRouter final : public RegionRouter {
     return picked;
   }
 
-  int Nearest(RegionSet usable) const {
+  [[gnu::noinline]] int Nearest(RegionSet usable) const {
     if (In(usable, home_)) return home_;
     int nearest = std::countr_zero(usable);
     for (int region = nearest + 1; region < snapshot_->policy().regions_size(); ++region) {
@@ -196,6 +206,7 @@ class ShareRouter final : public RegionRouter {
 
   SnapshotPtr snapshot_;
   int home_ = 0;
+  const wire::Routes* routes_ = nullptr;
   RegionSet planned_lost_ = 0;
   Time observed_at_ = kLongAgo;
   std::vector<Recall> recalls_;

@@ -65,11 +65,6 @@ void Admission::OnSend(Time now, int region) {
   any_binds_until_ = std::max(any_binds_until_, to.window.binds_until());
 }
 
-float Admission::Level(Time now, int region) const {
-  const Region& to = regions_.at(region);
-  return Binds(now, region) ? 1 : to.pressure.Level(now, to.window.Wait());
-}
-
 float Admission::Room(Time now, int region, const Request& request) {
   if (!Binds(now, region)) return 1;
   SendWindow& window = regions_.at(region).window;

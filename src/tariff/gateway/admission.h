@@ -61,7 +61,11 @@ class Admission {
   void OnJudged(Time now, bool admitted, float sent);
 
   // The share of requests that get no depth there.
-  float Level(Time now, int region) const;
+  float Level(Time now, int region) const {
+    if (Binds(now, region)) return 1;
+    const Region& to = regions_[region];
+    return to.pressure.Calm() ? 0 : to.pressure.Level(now, to.window.Wait());
+  }
   // Whether it has refused a request since it began to bind.
   bool Sheds(Time now) const { return has_refused_ && Binds(now); }
   // The level, plus the share of all requests that are refused or kept back if its window binds.

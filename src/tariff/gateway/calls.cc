@@ -27,16 +27,14 @@ Inquiry& Calls::Open(Time now, Time due, const Addressee& caller) {
   Inquiry& call = dispatcher_.Open<Inquiry>(due);
   call.arrived = opened_at_ = now;
   call.caller = caller;
-  call.caller.call = call.id;
   if (!caller.provisional) plain_until_ = std::max(plain_until_, due);
-  parts_.streams.OnOpen(call.caller, dispatcher_.requests());
+  Streams::OnOpen(call.caller, call.id, dispatcher_.requests());
   return call;
 }
 
-bool Calls::Sheds(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller,
+bool Calls::Judge(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller,
                   const frame::Request& request) {
-  admission_.OnArrival(now, call.claim);
-  if (!admission_.Binds(now) || !(request.value >= 0 && request.value <= kMaxValue)) return false;
+  if (!(request.value >= 0 && request.value <= kMaxValue)) return false;
   const RegionSet regions = InReach(now, call, cells(now).HoldersOf(call.product));
   if (regions == 0) return false;
   const std::string_view tenant = standings_.TenantOf(caller, pipeline.name(), request.surface);
@@ -60,7 +58,7 @@ void Calls::SteerCaller(Time now, const Inquiry& call, const frame::Request& req
   const bool admitted = room >= 0;
   float sent = 1;
   if (!admitted || admission_.Sheds(now)) {
-    sent = call.caller.provisional ? parts_.streams.OnJudged(now, call.caller.stream, request, verdict)
+    sent = call.caller.provisional ? parts_.streams.OnJudged(now, call.caller.stream->link, request, verdict)
                                    : plain_share_.Add(now, request, verdict, /*by_kind=*/false).sent;
   }
   admission_.OnJudged(now, admitted, sent);
@@ -80,7 +78,7 @@ void Calls::Start(Time now, Inquiry& call, const Pipeline& pipeline, const std::
   dispatcher_.Start(now, call);
 }
 
-RegionSet Calls::InReach(Time now, const Inquiry& call, const Holders::Product* product) {
+inline RegionSet Calls::InReach(Time now, const Inquiry& call, const Holders::Product* product) {
   CellMap& map = cells(now);
   const auto reach = map.Strained(now) ? StrainedReach : PlannedReach;
   const Duration trip = reach(dispatcher_.DeadlineOf(call), call.due - now - call.margin);
@@ -99,7 +97,7 @@ Peer* Calls::ByPlan(Time now, Inquiry& call, const CellMap::Timing& time) {
   return map.Pick(parts_.router.Route(now, work, usable, map.lost()), time, call.claim.rank, key);
 }
 
-Peer* Calls::ForTrial(Time now, Inquiry& call, const Pipeline& pipeline) {
+[[gnu::noinline]] Peer* Calls::ForTrial(Time now, Inquiry& call, const Pipeline& pipeline) {
   const frame::Work& work = call.work;
   if (!pipeline.arm(work.bid.study->candidate()).on_trial || !call.attempts.empty() || work.attempt.retry)
     return nullptr;
@@ -119,14 +117,15 @@ Peer* Calls::ForTrial(Time now, Inquiry& call, const Pipeline& pipeline) {
 Upstream* Calls::Choose(Time now, OpenRequest& request) {
   auto& call = static_cast<Inquiry&>(request);
   if (!home_ || call.reason == v1::Refusal::OVER_SHARE || DeniesCopy(now, call)) return nullptr;
-  const PipelinePtr& pipeline = parts_.mesh.PipelineFor(call.work);
-  if (!pipeline) return nullptr;
+  const Pipeline* pipeline = snapshot_->pipelines().WithId(call.product).get();
+  if (pipeline == nullptr) return nullptr;
+  if (pipeline->id() != call.work.bid.layout || pipeline->staged()) parts_.mesh.PipelineFor(call.work);
   call.work.entry.region = *home_;
   if (Peer* holder = pipeline->staged() ? ForTrial(now, call, *pipeline) : nullptr) return holder;
   const Duration time_left = call.due - now;
   const Duration deadline = dispatcher_.DeadlineOf(call);
   CellMap& map = cells(now);
-  const CellMap::Timing time{time_left, dispatcher_.RhythmOf(call), map.HoldersOf(call.product)};
+  const CellMap::Timing time{time_left, Rhythm::For(deadline), map.HoldersOf(call.product)};
   Peer* planned = call.attempts.empty() ? ByPlan(now, call, time) : nullptr;
   if (planned != nullptr && !Admits(now, call, planned->region)) planned = nullptr;
   // A copy has met one fault already, and would not survive another far away. So has a request whose caller
@@ -136,7 +135,12 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
           ? map.HomeReturns()
           : call.work.attempt.retry && map.Nearest(time.product) > PlannedReach(deadline, time_left);
   if (planned != nullptr && !stays_near && map.Roomy(*planned, time)) return planned;
+  return Search(now, call, time, planned, stays_near);
+}
 
+[[gnu::noinline]] Peer* Calls::Search(Time now, Inquiry& call, const CellMap::Timing& time, Peer* planned,
+                                      bool stays_near) {
+  CellMap& map = cells(now);
   bool shed = false;
   const auto eligible = [&](const Peer& matcher) {
     if (!dispatcher_.MayTry(now, call, matcher)) return false;
@@ -158,7 +162,7 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
   if (best == nullptr && shed) call.reason = v1::Refusal::OVERLOADED;
   // What is left is crowded or far. Once a queue is about to overflow, a bounce from it would put that out of
   // reach.
-  const bool overflows = best != nullptr && map.LoadAt(*best, time).wait > deadline / 3;
+  const bool overflows = best != nullptr && map.LoadAt(*best, time).wait > dispatcher_.DeadlineOf(call) / 3;
   if (overflows && call.attempts.empty() && map.TimeToRoom() > Duration::zero()) {
     Peer* far = map.Best(
         time, [&](const Peer& matcher) { return map.JustInReach(matcher, time) && eligible(matcher); });
@@ -244,7 +248,8 @@ void Calls::LeaveWindow(Time now, Inquiry& call, bool missed) {
 
 void Calls::Expect(std::span<const uint64_t> ids) const {
   dispatcher_.requests().Prefetch(ids, sizeof(Inquiry));
-  absl::InlinedVector<LinkId, 32> unary;
+  if (plain_until_ < opened_at_) return;
+  absl::InlinedVector<const CallerStream*, 32> unary;
   for (const uint64_t id : ids) {
     const auto* call = static_cast<const Inquiry*>(dispatcher_.requests().Find(id));
     if (call != nullptr && !call->caller.provisional) unary.push_back(call->caller.stream);
@@ -268,7 +273,8 @@ void Calls::OnReply(Time now, Peer& matcher, frame::Reply& reply) {
   if (dispatcher_.OnAnswer(now, matcher, reply.id, reply.provisional) != nullptr) OnAnswer(now, *call, reply);
 }
 
-void Calls::OnRefusal(Time now, Peer& matcher, Inquiry& call, const frame::Reply& reply, Duration below) {
+[[gnu::noinline]] void Calls::OnRefusal(Time now, Peer& matcher, Inquiry& call, const frame::Reply& reply,
+                                        Duration below) {
   using enum Dispatcher::Refused;
   const frame::Refusal refusal = reply.outcome.refusal.value_or(frame::Refusal{});
   const bool full = refusal.reason == v1::Refusal::OVER_HARD_LIMIT;
@@ -292,7 +298,7 @@ void Calls::OnAnswer(Time now, Inquiry& call, frame::Reply& reply) {
   frame::Response response{.outcome = {.answer = std::move(reply.outcome.answer)}};
   frame::Answer& answer = *response.outcome.answer;
   if (reply.provisional) {
-    if (std::optional<Charge> memory = parts_.streams.ChargeFor(call.caller.stream, answer)) {
+    if (std::optional<Charge> memory = parts_.streams.ChargeFor(call.caller, answer)) {
       auto held = std::make_unique_for_overwrite<HeldBaseline>();
       held->answer.Keep(answer);
       held->memory = *std::move(memory);
@@ -355,7 +361,12 @@ void Calls::Cancel(Time now, uint64_t id) {
   auto& call = static_cast<Inquiry&>(*closed);
   LeaveWindow(now, call);
   frame::Response response{.outcome = {.error = "cancelled"}};
-  parts_.streams.Respond(now, call.caller, !call.baseline, response);
+  parts_.streams.Respond(now, call.caller, call.id, !call.baseline, response);
+}
+
+void Calls::Abandon(Time now, uint64_t id) {
+  OpenRequest* request = dispatcher_.requests().Find(id);
+  if (request != nullptr) LeaveWindow(now, static_cast<Inquiry&>(*dispatcher_.Close(*request)));
 }
 
 void Calls::Respond(Time now, Inquiry& call, frame::Response& response) {
@@ -372,7 +383,7 @@ void Calls::Respond(Time now, Inquiry& call, frame::Response& response) {
   if (call.ticket.step != 0 && !response.provisional)
     parts_.estimators.OnCounted(call.product, call.ticket, call.work, outcome, {took, call.lane_time});
   response.product_deadline = call.told_deadline;
-  parts_.streams.Respond(now, call.caller, !call.baseline, response);
+  parts_.streams.Respond(now, call.caller, call.id, !call.baseline, response);
 }
 
 }  // namespace tariff

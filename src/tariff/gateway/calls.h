@@ -90,11 +90,16 @@ class Calls final : private Dispatcher::Hop {
   // Whether it would wait too long for its value, in every region within its reach. It is then not worth an
   // estimate, and the dispatcher's Finish must follow.
   bool Sheds(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller,
-             const frame::Request& request);
+             const frame::Request& request) {
+    admission_.OnArrival(now, call.claim);
+    return admission_.Binds(now) && Judge(now, call, pipeline, caller, request);
+  }
   void Start(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller);
   void Reject(Time now, Inquiry& call, std::string_view error);
   // Its caller no longer wants it.
   void Cancel(Time now, uint64_t id);
+  // Its caller's link has gone.
+  void Abandon(Time now, uint64_t id);
   // As Role::Expect.
   void Expect(std::span<const uint64_t> ids) const;
   void OnReply(Time now, Peer& matcher, frame::Reply& reply);
@@ -123,17 +128,21 @@ class Calls final : private Dispatcher::Hop {
   bool sends_to_matchers() const override { return true; }
   bool crowded() const override { return parts_.cells.Strained(opened_at_); }
 
+  bool Judge(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller,
+             const frame::Request& request);
   // What its caller keeps back follows the most `room` that any region had for it.
   void SteerCaller(Time now, const Inquiry& call, const frame::Request& request, float room);
   // The regions that a first attempt may go to.
   RegionSet InReach(Time now, const Inquiry& call, const Holders::Product* product);
   // The cell that the plan's shares name, or null if no region is near enough.
   Peer* ByPlan(Time now, Inquiry& call, const CellMap::Timing& time);
+  // For a request that has no `planned` cell with room, or `stays_near`.
+  Peer* Search(Time now, Inquiry& call, const CellMap::Timing& time, Peer* planned, bool stays_near);
   // For a first attempt: a cell that has room and the model on trial, if the call is in a trial and there is
   // one.
   Peer* ForTrial(Time now, Inquiry& call, const Pipeline& pipeline);
   bool Admits(Time now, const Inquiry& call, int region) {
-    return admission_.Room(now, region, call.claim) >= 0;
+    return !admission_.Binds(now, region) || admission_.Room(now, region, call.claim) >= 0;
   }
   void LeaveWindow(Time now, Inquiry& call, bool missed = false);
   // Its one attempt waits in a queue that moves, and no cell in reach has room. A copy through another

@@ -34,6 +34,8 @@ std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home,
   const std::vector<Region> before = std::exchange(regions_, std::vector<Region>(policy.regions_size()));
   moves.Carry(reopenings_, std::vector<Reopening>(regions_.size()));
   moves.Carry(strained_until_, std::vector(regions_.size(), kLongAgo));
+  any_strained_until_ = std::ranges::max(strained_until_);
+  farthest_ = Duration::max();
   turnouts_.assign(regions_.size(), {});
   const auto names_before = std::exchange(by_name_, {});
   OnLinks();
@@ -146,8 +148,8 @@ void CellMap::NoteCrowding(Cell& cell) const {
   if (crowded && cell.active->lag() < rhythm_.patience / 2) cell.crowding.at = now_;
 }
 
-CellMap& CellMap::Refreshed(Time now) {
-  if (!std::exchange(stale_, false) && now < now_ + rhythm_.patience) return *this;
+void CellMap::Refresh(Time now) {
+  stale_ = false;
   now_ = now;
   if (serving_ != 0) none_since_ = now;
   if (!std::exchange(seated_, true)) Seat();
@@ -157,18 +159,20 @@ CellMap& CellMap::Refreshed(Time now) {
   if (holders_.needed()) PlaceHolders();
   cut_off_ = false;
   nearest_ = calm_ = Duration::max();
+  farthest_ = {};
   for (int index = 0; index < std::ssize(regions_); ++index) {
     const Region& region = regions_[index];
     turnouts_[index] = TurnoutOf(region);
     nearest_ = std::min(nearest_, region.round_trip);
+    if (region.best != nullptr) farthest_ = std::max(farthest_, region.round_trip);
     if (now >= strained_until_[index]) calm_ = std::min(calm_, region.round_trip);
     const bool heard = region.best != nullptr && (index == home_ || !region.best->Doubtful(now, rhythm_));
     // A region's list of matchers may have yet to come.
     const bool has_hosts = !region.cells.empty() || snapshot_->ExpectsHosts(index);
     cut_off_ = cut_off_ || (!heard && has_hosts && !snapshot_->plan().regions(index).lost());
   }
+  any_unsteady_ = std::ranges::any_of(regions_, &Region::few_unsteady);
   time_to_room_ = Strained(now) ? FindRoom() : Duration{};
-  return *this;
 }
 
 void CellMap::PlaceHolders() {
@@ -210,12 +214,10 @@ bool CellMap::AnyCell(const Timing& time, absl::FunctionRef<bool(const Cell&)> t
   return false;
 }
 
-Duration CellMap::Nearest(const Holders::Product* product) const {
-  const RegionSet among = serving(product);
-  if (among == serving_) return nearest_;
+Duration CellMap::NearestAmong(RegionSet regions) const {
   Duration nearest = Duration::max();
   for (size_t region = 0; region < regions_.size(); ++region) {
-    if (((among >> region) & 1) != 0) nearest = std::min(nearest, regions_[region].round_trip);
+    if (((regions >> region) & 1) != 0) nearest = std::min(nearest, regions_[region].round_trip);
   }
   return nearest;
 }
@@ -285,7 +287,7 @@ void CellMap::Weigh(Region& region) {
     if (region.best == nullptr || Score(*cell.active) < Score(*region.best)) region.best = cell.active;
     const wire::CellLoad& load = cell.active->beat.cell();
     region.largest = std::max(region.largest, std::min(load.capacity(), 1e12F));
-    if (load.crowded()) strained_until_[cell.active->region] = now_ + kStrainedFor;
+    if (load.crowded()) any_strained_until_ = strained_until_[cell.active->region] = now_ + kStrainedFor;
     if (load.price() > 0) priced += cell.part * load.capacity();
     if (load.price() > 0) income += cell.part * load.capacity() * load.price();
   }
@@ -309,7 +311,7 @@ void CellMap::Weigh(Region& region) {
   region.few_unsteady = steady < total && steady > total * kMostlySteady;
 }
 
-RegionSet CellMap::Within(Duration round_trip) const {
+RegionSet CellMap::FindWithin(Duration round_trip) const {
   RegionSet near = 0;
   for (size_t region = 0; region < regions_.size(); ++region) {
     if (regions_[region].round_trip <= round_trip) near |= RegionSet{1} << region;
@@ -409,19 +411,13 @@ bool CellMap::JustInReach(const Peer& matcher, const Timing& time) const {
 
 bool CellMap::Roomy(const Peer& matcher, const Timing& time) const {
   const Duration longest_trip = time.left - matcher.lag() - Ample(matcher, time.rhythm);
-  if (matcher.round_trip() > longest_trip || LoadAt(matcher, time).crowded) return false;
+  if (matcher.round_trip() > longest_trip || holders_.CrowdedAt(matcher, time.product)) return false;
+  if (matcher.region == home_) return true;
   // Room that comes and goes may be gone on arrival, so the trip must not put lasting room out of reach.
   const bool gamble = now_ < strained_until_[matcher.region] && calm_ <= longest_trip &&
                       calm_ > longest_trip - matcher.round_trip();
   // Abroad, there is seldom time to find out that a matcher is as silent as its neighbour.
-  return matcher.region == home_ || (!gamble && !matcher.Doubtful(now_, time.rhythm));
-}
-
-bool CellMap::AnyRoom(const Timing& time, Filter eligible) {
-  const auto has_room = [&](const Peer* matcher) {
-    return matcher != nullptr && Roomy(*matcher, time) && eligible(*matcher);
-  };
-  return AnyCell(time, [&](const Cell& cell) { return has_room(cell.active); });
+  return !gamble && !matcher.Doubtful(now_, time.rhythm);
 }
 
 }  // namespace tariff

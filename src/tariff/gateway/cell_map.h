@@ -52,7 +52,11 @@ class CellMap {
     OnLinks();
   }
   // Must come before the queries.
-  CellMap& Refreshed(Time now);
+  CellMap& Refreshed(Time now) {
+    if (stale_ || now >= now_ + rhythm_.patience) [[unlikely]]
+      Refresh(now);
+    return *this;
+  }
 
   int home() const { return home_; }
   // Whether a matcher of the cell of that name takes work, or is gathering its hosts.
@@ -66,7 +70,9 @@ class CellMap {
   bool Feeds(const Peer& matcher) const { return !holders_.needed() || holders_.Feeds(matcher); }
   // It narrows the queries that take it to the matchers that have the product, until the map next changes.
   // Null narrows nothing.
-  Holders::Product* HoldersOf(ProductId product, bool trial = false) { return holders_.Of(product, trial); }
+  Holders::Product* HoldersOf(ProductId product, bool trial = false) {
+    return holders_.needed() ? holders_.Of(product, trial) : nullptr;
+  }
   RegionSet serving(const Holders::Product* product = nullptr) const {
     return product != nullptr ? Holders::Serving(*product) : serving_;
   }
@@ -81,20 +87,22 @@ class CellMap {
   // Whether a cell of its own region could take work already, though it gets no share yet.
   bool HomeReturns() const { return std::ranges::any_of(regions_[home_].cells, &Cell::returning); }
   // The regions with a serving cell within this round trip.
-  RegionSet Within(Duration round_trip) const;
+  RegionSet Within(Duration round_trip) const {
+    return round_trip >= farthest_ ? serving_ : FindWithin(round_trip);
+  }
   // The round trip to the nearest region that serves, or Duration::max().
-  Duration Nearest(const Holders::Product* product = nullptr) const;
+  Duration Nearest(const Holders::Product* product = nullptr) const {
+    return serving(product) == serving_ ? nearest_ : NearestAmong(serving(product));
+  }
   // The least time in which a request reaches a cell with room, or 0 if that is among the nearest or there is
   // none.
   Duration TimeToRoom() const { return time_to_room_; }
   // Whether a region that the plan counts on does not serve this gateway, or may just have gone silent.
   bool CutOff() const { return cut_off_; }
   // Whether a few of some region's cells are unsteady, and most are not.
-  bool AnyUnsteady() const { return std::ranges::any_of(regions_, &Region::few_unsteady); }
+  bool AnyUnsteady() const { return any_unsteady_; }
   // Whether some cell has been crowded in the last few seconds.
-  bool Strained(Time now) const {
-    return std::ranges::any_of(strained_until_, [&](Time until) { return now < until; });
-  }
+  bool Strained(Time now) const { return now < any_strained_until_; }
   // By region.
   std::span<const Turnout> turnouts() const { return turnouts_; }
 
@@ -109,7 +117,13 @@ class CellMap {
   bool Roomy(const Peer& matcher, const Timing& time) const;
   // It is not crowded, and leaves a baseline little more than its own time.
   bool JustInReach(const Peer& matcher, const Timing& time) const;
-  bool AnyRoom(const Timing& time, Filter eligible);
+  bool AnyRoom(const Timing& time, const auto& eligible) {
+    const auto has_room = [&](const Cell& cell) {
+      return cell.active != nullptr && eligible(*cell.active) && Roomy(*cell.active, time);
+    };
+    return (time.product == nullptr && std::ranges::any_of(regions_[home_].cells, has_room)) ||
+           AnyCell(time, has_room);
+  }
   Holders::Load LoadAt(const Peer& matcher, const Timing& time) const {
     return holders_.LoadAt(matcher, time.product);
   }
@@ -145,6 +159,9 @@ class CellMap {
     bool few_unsteady = false;
   };
 
+  void Refresh(Time now);
+  RegionSet FindWithin(Duration round_trip) const;
+  Duration NearestAmong(RegionSet regions) const;
   // Finds each cell's matchers.
   void Seat();
   // A gateway that is `desperate` has no cell that serves.
@@ -180,6 +197,8 @@ class CellMap {
   int home_ = 0;
   RegionSet serving_ = 0;
   Duration nearest_ = Duration::max();
+  Duration farthest_ = Duration::max();
+  Time any_strained_until_ = kLongAgo;
   Duration calm_ = Duration::max();  // the nearest that is not strained
   Duration time_to_room_{};
   Rhythm rhythm_ = Rhythm::For({});
@@ -187,6 +206,7 @@ class CellMap {
   Time now_;
   Time none_since_ = kLongAgo;
   bool cut_off_ = false;
+  bool any_unsteady_ = false;
   bool desperate_ = false;
   bool seated_ = false;
   bool stale_ = true;

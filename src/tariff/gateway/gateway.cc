@@ -98,8 +98,8 @@ class Gateway final : public RouterRole {
   }
   void OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) override;
   void OnCallerGone(Time now, LinkId link) override {
-    for (const uint64_t call : streams_.OnGone(link)) calls_.Cancel(now, call);
     reports_.OnGone(link);
+    for (const uint64_t call : streams_.OnGone(link)) calls_.Abandon(now, call);
   }
   void OnVersion(Time now) override;
   bool CanWait(const Peer& peer) const override { return wide() && peer.beat.reaches_control(); }
@@ -265,10 +265,9 @@ Duration MarginForPlainCaller(Duration deadline, Duration given, const Streams::
 
 void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, frame::Call& asked,
                         v1::Outcomes* report) {
-  const Streams::Wait waited = streams_.OnRequest(now, link, asked);
+  const auto [addressee, waited] = streams_.OnRequest(now, link, asked);
   const frame::Attempt& attempt = asked.attempt;
   const frame::Request& request = asked.request;
-  const Addressee addressee{link, request.request_id, attempt.id, asked.provisional};
   // A plain stream hears nothing of a drain, and would keep the gateway busy for ever.
   const bool stopping = now - kDrainNotice >= drain_at_;
   if (report != nullptr && snapshot() && !stopping) return reports_.Add(now, addressee, std::move(*report));
@@ -284,7 +283,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, frame:
   const Duration margin =
       keeps_time ? Duration{} : MarginForPlainCaller(deadline, std::min(given, deadline), streams_.news());
   auto& call = calls_.Open(now, now + std::min(given, deadline) - waited.whole - margin, addressee);
-  call.timeout = std::min(std::max(given, streams_.ShortestTimeout(link)), deadline);
+  call.timeout = std::min(std::max(given, addressee.stream->shortest_timeout), deadline);
   call.deadline = deadline;
   call.ticket = ticket;
   call.refused_before = asked.refused_before;

@@ -71,6 +71,9 @@ class Holders {
 
   // `product` may be null.
   Load LoadAt(const Peer& matcher, const Product* product) const;
+  bool CrowdedAt(const Peer& matcher, const Product* product) const {
+    return product != nullptr ? LoadAt(matcher, product).crowded : matcher.beat.cell().crowded();
+  }
   // The regions where some holder takes work.
   static RegionSet Serving(const Product& product);
   // Whether no matcher has it, and no hosts have lately been on their way to one.

@@ -28,6 +28,8 @@ class Pressure {
   bool Short(Time now) const { return core_wait_ > target_ && now - updated_at_ < kWindow; }
   // From 0 to 1. It is 0 once it has had no news for a second.
   float Level(Time now, Duration window_wait) const;
+  // Whether that is 0, whatever the wait.
+  bool Calm() const { return integral_ <= 0 && core_wait_ <= target_; }
   // The mean of the last interval.
   Duration core_wait() const { return core_wait_; }
 

@@ -19,7 +19,7 @@ void Reports::Add(Time now, const Addressee& caller, v1::Outcomes&& outcomes) {
 }
 
 void Reports::OnGone(LinkId link) {
-  std::erase_if(waiting_, [&](const Report& report) { return report.caller.stream == link; });
+  std::erase_if(waiting_, [&](const Report& report) { return report.caller.stream->link == link; });
 }
 
 void Reports::OnWake(Time now) {

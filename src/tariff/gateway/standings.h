@@ -1,10 +1,7 @@
 #pragma once
 
-#include <algorithm>
-#include <cmath>
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "absl/container/node_hash_map.h"
 #include "tariff/mesh/value_ranks.h"
@@ -26,28 +23,14 @@ class Standings {
 
   // The name of the share that such a request counts against, or nothing. It holds until the next Adopt.
   std::string_view TenantOf(std::string_view caller, std::string_view product, std::string_view surface) {
-    if (tenants_.empty()) return {};
-    for (const auto& [kind, name] :
-         {std::pair("caller/", caller), {"product/", product}, {"surface/", surface}}) {
-      if (const auto found = tenants_.find(name_.assign(kind).append(name)); found != tenants_.end())
-        return found->first;
-    }
-    return {};
+    return tenants_.empty() ? std::string_view() : FindTenant(caller, product, surface);
   }
 
   // Notes a request. Returns its rank from 0 to 1, if that is `wanted`, and else 1.
   float Add(std::string_view tenant, float value, bool wanted) {
-    Tenant& own = tenant.empty() ? rest_ : tenants_.at(name_.assign(tenant));
-    own.ranks.Add(value);
-    const auto passed = static_cast<float>(++requests_ - own.sent_at);
-    own.sent_at = requests_;
-    if (!tenant.empty()) own.sent = own.sent * std::pow(1 - kMemory, passed) + kMemory;
-    if (!wanted) return 1;
-    if (tenants_.empty()) return own.ranks.Of(value);
-    // A share sets only the order. Ranks stay even, so that as many are shed as without it.
-    const float standing = 1 - (1 - own.ranks.Of(value)) * std::max(own.sent / own.share, 1.F);
-    all_.Add(standing);
-    return all_.Of(standing);
+    if (wanted || !tenants_.empty()) return AddAndRank(tenant, value, wanted);
+    rest_.ranks.Add(value);
+    return 1;
   }
 
  private:
@@ -59,6 +42,9 @@ class Standings {
     uint64_t sent_at = 0;
   };
   static constexpr float kMemory = 0.002F;
+
+  std::string_view FindTenant(std::string_view caller, std::string_view product, std::string_view surface);
+  float AddAndRank(std::string_view tenant, float value, bool wanted);
 
   absl::node_hash_map<std::string, Tenant> tenants_;
   Tenant rest_;

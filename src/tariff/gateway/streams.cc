@@ -1,5 +1,6 @@
 #include "tariff/gateway/streams.h"
 
+#include "absl/container/inlined_vector.h"
 #include "tariff/mesh/prefetch.h"
 
 namespace tariff {
@@ -48,25 +49,26 @@ void Streams::TellSome(Time now) {
     turn_ %= pulsed_.size();
     Stream& stream = *pulsed_[turn_++];
     if (stream.told == announcements_) continue;
-    Pulse(now, stream, 0);
+    Pulse(now, stream);
     ++told;
   }
 }
 
-Streams::Stream& Streams::Open(LinkId link, bool wants_pulses) {
+Streams::Stream& Streams::Find(LinkId link) {
   std::unique_ptr<Stream>& stream = streams_[link];
   if (!stream) (stream = std::make_unique<Stream>())->link = link;
-  if (wants_pulses && !stream->place) {
-    stream->place = pulsed_.size();
-    pulsed_.push_back(stream.get());
-    stream->told = announcements_;
-    if (untold_ > 0) ++untold_;
-  }
-  return *stream;
+  return *(last_ = stream.get());
 }
 
-Streams::Wait Streams::Waited(Time now, Stream& stream, const frame::Call& call) {
-  if (call.stamped && !stream.timing) stream.timing = std::make_unique<Timing>();
+void Streams::StartPulses(Stream& stream) {
+  stream.place = pulsed_.size();
+  pulsed_.push_back(&stream);
+  stream.told = announcements_;
+  if (untold_ > 0) ++untold_;
+}
+
+inline Streams::Wait Streams::Waited(Time now, Stream& stream, const frame::Call& call) {
+  if (call.stamped && !stream.timing) stream.timing = std::make_unique<Stream::Timing>();
   // A stamp shows only what a message has waited beyond the quickest, and the first is the quickest so far.
   const Duration stamped =
       call.stamped ? stream.timing->clock.Observe(now, Stamp(call.attempt.sent_at)) : Duration{};
@@ -80,36 +82,32 @@ Streams::Wait Streams::Waited(Time now, Stream& stream, const frame::Call& call)
 }
 
 void Streams::OnPing(Time now, LinkId link, const frame::Call& ping, v1::Pulse pulse) {
-  Stream& stream = Open(link, true);
+  Stream& stream = Open(link);
+  if (!stream.place) StartPulses(stream);
   Waited(now, stream, ping);
   stream.shortest_timeout = ping.attempt.time_left;
   Pulse(now, stream, ping.attempt.id, std::move(pulse));
 }
 
-Streams::Wait Streams::OnRequest(Time now, LinkId link, const frame::Call& call) {
-  Stream& stream = Open(link, call.provisional);
+Streams::Arrival Streams::OnRequest(Time now, LinkId link, const frame::Call& call) {
+  Stream& stream = Open(link);
+  if (call.provisional && !stream.place) StartPulses(stream);
   ++stream.received;
   const Wait waited = Waited(now, stream, call);
-  if (stream.place && stream.told != announcements_) Pulse(now, stream, 0);
+  if (stream.place && stream.told != announcements_) Pulse(now, stream);
   if (call.provisional) {
     stream.pulser.Owe(now - waited.whole);
     pulse_at_ = std::min(pulse_at_, stream.pulser.PulseAt(rhythm_));
   }
-  return waited;
+  return {{&stream, call.request.request_id, call.attempt.id, call.provisional}, waited};
 }
 
 float Streams::OnJudged(Time now, LinkId link, const frame::Request& request,
                         const ShedShare::Verdict& verdict) {
-  Stream& stream = Open(link, false);
+  Stream& stream = Open(link);
   const ShedShare::Outcome outcome = stream.shed_share.Add(now, request, verdict, weighted_);
-  if (outcome.moved) Pulse(now, stream, 0);
+  if (outcome.moved) Pulse(now, stream);
   return outcome.sent;
-}
-
-void Streams::OnOpen(const Addressee& caller, const OpenRequests& open) {
-  std::optional<TaggedCalls>& calls = Open(caller.stream, false).calls;
-  if (!calls) calls.emplace(open);
-  calls->Add(caller.tag, caller.call);
 }
 
 std::vector<uint64_t> Streams::CallsOf(LinkId link, uint64_t tag) {
@@ -121,6 +119,7 @@ std::vector<uint64_t> Streams::CallsOf(LinkId link, uint64_t tag) {
 std::vector<uint64_t> Streams::OnGone(LinkId link) {
   const auto gone = streams_.extract(link);
   if (!gone) return {};
+  last_ = nullptr;
   if (const std::optional<size_t> place = gone.mapped()->place) {
     (pulsed_[*place] = pulsed_.back())->place = place;
     pulsed_.pop_back();
@@ -130,53 +129,49 @@ std::vector<uint64_t> Streams::OnGone(LinkId link) {
   return gone.mapped()->calls ? gone.mapped()->calls->All() : std::vector<uint64_t>();
 }
 
-void Streams::Prepare(std::span<const LinkId> links) const {
-  for (const LinkId link : links) {
-    if (const auto found = streams_.find(link); found != streams_.end()) Prefetch(*found->second);
-  }
+void Streams::Prepare(std::span<const CallerStream* const> streams) const {
+  for (const Stream* stream : streams) Prefetch(*stream);
+  absl::InlinedVector<LinkId, 32> links;
+  for (const Stream* stream : streams) links.push_back(stream->link);
   network_.Prepare(links);
 }
 
-Streams::Stream* Streams::OnResponse(Time now, const Addressee& to, bool first) {
-  const auto found = streams_.find(to.stream);
-  if (found == streams_.end()) return nullptr;
-  Stream& stream = *found->second;
+Streams::Stream& Streams::OnResponse(Time now, const Addressee& to, bool first) {
+  Stream& stream = *to.stream;
   if (to.provisional && first) stream.pulser.Paid();
   stream.pulser.Spoke(now);
-  return &stream;
+  return stream;
 }
 
-void Streams::Respond(Time now, const Addressee& to, bool first, frame::Response& response) {
-  Stream* stream = OnResponse(now, to, first);
-  if (stream == nullptr) return;
-  if (!response.provisional) stream->calls->Remove(to.tag, to.call);
+void Streams::Respond(Time now, const Addressee& to, uint64_t call, bool first, frame::Response& response) {
+  Stream& stream = OnResponse(now, to, first);
+  if (!response.provisional) stream.calls->Remove(to.tag, call);
   response.request_id = to.request_id;
   response.tag = to.tag;
-  response.received = stream->received;
+  response.received = stream.received;
   if (to.provisional) response.sent_at = now;
-  network_.SendFrame(to.stream, &response);
+  network_.SendFrame(stream.link, &response);
 }
 
 void Streams::Respond(Time now, const Addressee& to, v1::Reported&& reported) {
-  const Stream* stream = OnResponse(now, to, /*first=*/true);
-  if (stream == nullptr) return;
+  const Stream& stream = OnResponse(now, to, /*first=*/true);
   wire::Message message;
   v1::RankResponse& response = *message.mutable_response();
   *response.mutable_reported() = std::move(reported);
   response.set_request_id(to.request_id);
   response.set_tag(to.tag);
-  response.set_received(stream->received);
+  response.set_received(stream.received);
   if (to.provisional) response.set_sent_us(Stamp(now));
-  network_.Send(to.stream, std::move(message));
+  network_.Send(stream.link, std::move(message));
 }
 
 void Streams::TellCasualties(Time now, const Addressee& to, uint32_t casualties, bool struggling) {
-  const auto found = streams_.find(to.stream);
   v1::Pulse pulse;
   pulse.set_struggling(struggling);
-  if (to.provisional && found != streams_.end())
-    Pulse(now, *found->second, to.tag, std::move(pulse), casualties);
+  if (to.provisional) Pulse(now, *to.stream, to.tag, std::move(pulse), casualties);
 }
+
+[[gnu::noinline]] void Streams::Pulse(Time now, Stream& stream) { Pulse(now, stream, 0, {}); }
 
 void Streams::Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse, uint32_t casualties) {
   wire::Message message;
@@ -207,7 +202,7 @@ void Streams::SendPulses(Time now) {
   if (untold_ > 0 && now >= tell_at_) TellSome(now);
   pulse_at_ = kNever;
   for (Stream* stream : pulsed_) {
-    if (now >= stream->pulser.PulseAt(rhythm_)) Pulse(now, *stream, 0);
+    if (now >= stream->pulser.PulseAt(rhythm_)) Pulse(now, *stream);
     pulse_at_ = std::min(pulse_at_, stream->pulser.PulseAt(rhythm_));
   }
 }

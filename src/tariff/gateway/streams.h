@@ -13,15 +13,39 @@
 
 namespace tariff {
 
+// What a gateway keeps for one caller's link.
+struct CallerStream {
+  struct Timing {
+    LinkClock clock;
+    Lag link_lag;
+  };
+
+  LinkId link{};
+  // From its first stamped message. A unary call has none.
+  std::unique_ptr<Timing> timing;
+  Pulser pulser;
+  uint64_t received = 0;
+  // The least time that its caller gives a request, as its pings state, or zero.
+  Duration shortest_timeout{};
+  // The last announcement that it has heard.
+  uint64_t told = 0;
+  // Its place among the streams that want pulses.
+  std::optional<size_t> place;
+  // From its first call.
+  std::optional<TaggedCalls> calls;
+  // The last edition of the deadlines that it has heard.
+  uint64_t edition = 0;
+  ShedShare shed_share;
+};
+
 // Whom a response goes to.
 struct Addressee {
-  LinkId stream{};
+  // Whoever keeps this must drop it when the link goes.
+  CallerStream* stream = nullptr;
   uint64_t request_id = 0;
   uint64_t tag = 0;
   // The caller gets the baseline at once, and pulses until then.
   bool provisional = false;
-  // The gateway's name for the request, if it can be cancelled.
-  uint64_t call = 0;
 };
 
 // A gateway's callers. Each link is one gRPC call: a unary request or a stream.
@@ -60,24 +84,30 @@ class Streams {
 
   // Replies with `pulse` and the news.
   void OnPing(Time now, LinkId link, const frame::Call& ping, v1::Pulse pulse);
-  Wait OnRequest(Time now, LinkId link, const frame::Call& call);
-  // The least time that the link's caller gives a request, as its pings state, or zero.
-  Duration ShortestTimeout(LinkId link) { return Open(link, false).shortest_timeout; }
+  struct Arrival {
+    Addressee caller;
+    Wait waited;
+  };
+  Arrival OnRequest(Time now, LinkId link, const frame::Call& call);
   // For each request while the gateway sheds. Returns the share of such requests that its caller is to send.
   float OnJudged(Time now, LinkId link, const frame::Request& request, const ShedShare::Verdict& verdict);
   // Notes a call that a cancel with its tag would mean. It is among `open` until its final response.
-  void OnOpen(const Addressee& caller, const OpenRequests& open);
+  static void OnOpen(const Addressee& caller, uint64_t call, const OpenRequests& open) {
+    std::optional<TaggedCalls>& calls = caller.stream->calls;
+    if (!calls) calls.emplace(open);
+    calls->Add(caller.tag, call);
+  }
   std::vector<uint64_t> CallsOf(LinkId link, uint64_t tag);
-  // Returns its open calls.
+  // Returns its open calls, which must then end without a response.
   std::vector<uint64_t> OnGone(LinkId link);
 
-  std::optional<Charge> ChargeFor(LinkId link, const frame::Answer& held) {
-    return ChargeForAnswer(network_, link, held);
+  std::optional<Charge> ChargeFor(const Addressee& to, const frame::Answer& held) {
+    return ChargeForAnswer(network_, to.stream->link, held);
   }
   // A hint, for the processor's cache: these are about to be responded to.
-  void Prepare(std::span<const LinkId> links) const;
+  void Prepare(std::span<const CallerStream* const> streams) const;
   // `first` is whether the request has had no response before.
-  void Respond(Time now, const Addressee& to, bool first, frame::Response& response);
+  void Respond(Time now, const Addressee& to, uint64_t call, bool first, frame::Response& response);
   void Respond(Time now, const Addressee& to, v1::Reported&& reported);
   // For a caller that takes pulses. If the gateway is `struggling`, that had better try another one too.
   void TellCasualties(Time now, const Addressee& to, uint32_t casualties, bool struggling);
@@ -86,38 +116,22 @@ class Streams {
   void SendPulses(Time now);
 
  private:
-  struct Timing {
-    LinkClock clock;
-    Lag link_lag;
-  };
-  struct Stream {
-    LinkId link{};
-    // From its first stamped message. A unary call has none.
-    std::unique_ptr<Timing> timing;
-    Pulser pulser;
-    uint64_t received = 0;
-    Duration shortest_timeout{};
-    // The last announcement that it has heard.
-    uint64_t told = 0;
-    // The last edition of the deadlines that it has heard.
-    uint64_t edition = 0;
-    ShedShare shed_share;
-    // From its first call.
-    std::optional<TaggedCalls> calls;
-    // Its place in `pulsed_`.
-    std::optional<size_t> place;
-  };
+  using Stream = CallerStream;
 
-  Stream& Open(LinkId link, bool wants_pulses);
+  Stream& Open(LinkId link) { return last_ != nullptr && last_->link == link ? *last_ : Find(link); }
+  Stream& Find(LinkId link);
+  void StartPulses(Stream& stream);
   Wait Waited(Time now, Stream& stream, const frame::Call& call);
-  // Null if the stream has gone.
-  Stream* OnResponse(Time now, const Addressee& to, bool first);
+  static Stream& OnResponse(Time now, const Addressee& to, bool first);
   void TellAll(Time now);
   void TellSome(Time now);
-  void Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse = {}, uint32_t casualties = 0);
+  void Pulse(Time now, Stream& stream);
+  void Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse, uint32_t casualties = 0);
 
   Network& network_;
   LinkMap<std::unique_ptr<Stream>> streams_;
+  // The last that was looked up. Requests come in runs.
+  Stream* last_ = nullptr;
   // The streams that want pulses.
   std::vector<Stream*> pulsed_;
   Duration deadline_ = std::chrono::seconds(1);

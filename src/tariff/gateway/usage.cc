@@ -9,12 +9,14 @@ constexpr size_t kMostCallers = 64;
 
 }  // namespace
 
-Usage::Sums& Usage::Of(const Pipeline& pipeline, const std::string& caller) {
-  Product& product = products_[pipeline.product()];
-  if (const auto known = product.callers.find(caller); known != product.callers.end())
-    return known->second.total;
-  product.name = pipeline.name();
-  return product.callers[product.callers.size() < kMostCallers ? caller : "(others)"].total;
+Usage::Entry& Usage::Find(const Pipeline& pipeline, const std::string& caller) {
+  Product& product = products_[last_product_ = pipeline.product()];
+  auto found = product.callers.find(caller);
+  if (found == product.callers.end()) {
+    product.name = pipeline.name();
+    found = product.callers.try_emplace(product.callers.size() < kMostCallers ? caller : "(others)").first;
+  }
+  return *(last_ = &*found);
 }
 
 void Usage::Flush(Time now, wire::GatewayReport& report) {

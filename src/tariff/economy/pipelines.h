@@ -8,6 +8,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
+#include "tariff/economy/last_found.h"
 #include "tariff/economy/pipeline.h"
 
 namespace tariff {
@@ -73,7 +74,7 @@ class ByProduct {
              absl::FunctionRef<void(T&, const PipelinePtr&)> changed) {
     absl::erase_if(entries_, [&](const auto& entry) { return !pipelines.WithId(entry.first); });
     order_.clear();
-    found_ = nullptr;
+    last_.Forget();
     std::vector<Entry*> edited;
     for (const PipelinePtr& pipeline : pipelines.all()) {
       std::unique_ptr<Entry>& entry = entries_[pipeline->product()];
@@ -104,17 +105,13 @@ class ByProduct {
   };
 
   T* Lookup(ProductId product) const {
-    return found_ != nullptr && found_id_ == product ? found_ : Search(product);
-  }
-  [[gnu::noinline]] T* Search(ProductId product) const {
-    const auto found = entries_.find(product);
-    found_id_ = product;
-    return found_ = found == entries_.end() ? nullptr : &found->second->value;
+    return last_.Get(product, [this](ProductId id) -> T* {
+      const auto found = entries_.find(id);
+      return found == entries_.end() ? nullptr : &found->second->value;
+    });
   }
 
-  // The last lookup, which the next one mostly repeats.
-  mutable ProductId found_id_{};
-  mutable T* found_ = nullptr;
+  LastFound<ProductId, T> last_;
   absl::flat_hash_map<ProductId, std::unique_ptr<Entry>> entries_;
   std::vector<Entry*> order_;
 };

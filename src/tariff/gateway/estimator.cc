@@ -229,7 +229,7 @@ absl::Status Estimator::Estimate(frame::Work& work, std::string_view caller) {
   sound = sound && Write(work, from_caller);
   left_alone_ = sound && unwritten;
   if (!sound || no_qualities || std::isnan(quality_[kBaseline])) FillBlind(work);
-  if (sound) std::ranges::copy(item_costs(), work.bid.item_cost_us.begin());
+  if (sound) std::copy_n(item_cost_us_.begin(), no_costs_.size(), work.bid.item_cost_us.begin());
   gain_repeats_.Add(work.bid.gain);
   cost_repeats_.Add(work.bid.item_cost_us);
   Refine(work, own_value, sound);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstring>
 #include <span>
 #include <vector>
 
@@ -71,7 +72,7 @@ class Estimator {
     void Add(std::span<const float> estimate) {
       count += estimate.size() == size && std::equal(estimate.begin(), estimate.end(), last.begin()) ? 1 : 0;
       size = estimate.size();
-      std::ranges::copy(estimate, last.begin());
+      std::memcpy(last.data(), estimate.data(), estimate.size_bytes());
     }
 
     uint64_t count = 0;

@@ -54,10 +54,12 @@ void Streams::TellSome(Time now) {
   }
 }
 
-Streams::Stream& Streams::Find(LinkId link) {
-  std::unique_ptr<Stream>& stream = streams_[link];
-  if (!stream) (stream = std::make_unique<Stream>())->link = link;
-  return *(last_ = stream.get());
+inline Streams::Stream& Streams::Open(LinkId link) {
+  return *last_.Get(link, [this](LinkId id) {
+    std::unique_ptr<Stream>& stream = streams_[id];
+    if (!stream) (stream = std::make_unique<Stream>())->link = id;
+    return stream.get();
+  });
 }
 
 void Streams::StartPulses(Stream& stream) {
@@ -119,7 +121,7 @@ std::vector<uint64_t> Streams::CallsOf(LinkId link, uint64_t tag) {
 std::vector<uint64_t> Streams::OnGone(LinkId link) {
   const auto gone = streams_.extract(link);
   if (!gone) return {};
-  last_ = nullptr;
+  last_.Forget();
   if (const std::optional<size_t> place = gone.mapped()->place) {
     (pulsed_[*place] = pulsed_.back())->place = place;
     pulsed_.pop_back();

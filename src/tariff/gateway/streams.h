@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "tariff/economy/last_found.h"
 #include "tariff/gateway/shed_share.h"
 #include "tariff/mesh/held_answers.h"
 #include "tariff/mesh/link_map.h"
@@ -118,8 +119,7 @@ class Streams {
  private:
   using Stream = CallerStream;
 
-  Stream& Open(LinkId link) { return last_ != nullptr && last_->link == link ? *last_ : Find(link); }
-  Stream& Find(LinkId link);
+  Stream& Open(LinkId link);
   void StartPulses(Stream& stream);
   Wait Waited(Time now, Stream& stream, const frame::Call& call);
   static Stream& OnResponse(Time now, const Addressee& to, bool first);
@@ -130,8 +130,7 @@ class Streams {
 
   Network& network_;
   LinkMap<std::unique_ptr<Stream>> streams_;
-  // The last that was looked up. Requests come in runs.
-  Stream* last_ = nullptr;
+  LastFound<LinkId, Stream> last_;
   // The streams that want pulses.
   std::vector<Stream*> pulsed_;
   Duration deadline_ = std::chrono::seconds(1);

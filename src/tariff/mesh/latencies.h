@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
+#include "tariff/economy/floats.h"
 #include "tariff/mesh/role.h"
 
 namespace tariff {
@@ -12,10 +14,10 @@ class Latencies {
  public:
   void Add(Duration took) {
     // Without branches, which a search would mispredict.
-    int bucket = 0;
     const auto us = static_cast<int32_t>(std::min<int64_t>(took.count(), INT32_MAX));
-    for (const int32_t bound : kBoundsUs) bucket += us > bound ? 1 : 0;
-    ++counts_[bucket];
+    simd::Ints passed{};
+    for (const simd::Ints four : std::bit_cast<std::array<simd::Ints, 4>>(kBoundsUs)) passed -= us > four;
+    ++counts_[passed[0] + passed[1] + passed[2] + passed[3]];
     sum_ += took;
   }
 

@@ -1,9 +1,16 @@
 #include "tariff/matcher/best_depth.h"
 
-#include <bit>
 #include <cstring>
 
 #include "tariff/economy/floats.h"
+
+// AVX2 needs no copies and has a select, which saves a third. It fuses nothing, so every result is the same.
+// The choice is made before ThreadSanitizer has started, which it does not survive.
+#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
+#define TARIFF_WITH_AVX2 [[gnu::target_clones("avx2", "default")]]
+#else
+#define TARIFF_WITH_AVX2
+#endif
 
 namespace tariff {
 namespace {
@@ -36,28 +43,23 @@ void DepthFigures::SetWorths(const frame::Bid& bid) {
   worth[kBaseline] = {};
 }
 
-BestDepth BestDepthOf(const DepthFigures& table, const Rates& stated, DepthSet offered, Compute most) {
-  // A copy cannot be changed by the stores below, and so stays in registers.
-  const Rates rates = stated;
-  const int blocks = (table.count + kWidth - 1) / kWidth;
-  const Floats none = simd::Splat(kNoSurplus);
-  std::array<Floats, kMaxDepths / kWidth> surplus;
-  for (int block = 0; block < blocks; ++block) {
-    const Floats cost = Load(&table.cost[block * kWidth]);
-    surplus[block] = cost <= most.amount ? Load(&table.worth[block * kWidth]) - rates.Charge(cost) : none;
-  }
-  const int unused = kMaxDepths - table.count;
-  for (DepthSet lacking = ~offered << unused >> unused; lacking != 0; lacking &= lacking - 1)
-    surplus[std::countr_zero(lacking) / kWidth][std::countr_zero(lacking) % kWidth] = kNoSurplus;
-
-  // A search for the highest would end at a branch that is always mispredicted. So each place keeps the
-  // number of its best depth, and earlier depths have greater numbers.
-  Floats highest = none;
+TARIFF_WITH_AVX2 BestDepth BestDepthOf(const DepthFigures& table, const Rates& rates, DepthSet offered,
+                                       Compute most) {
+  const int count = table.count;
+  const bool lacks_some = (~offered << (kMaxDepths - count)) != 0;
+  // A search for the highest would end at a branch that is always mispredicted. So each of the four places
+  // keeps the number of its best depth, and earlier depths have greater numbers.
+  Floats highest = simd::Splat(kNoSurplus);
   Floats found{};
   Floats numbers = kMaxDepths - Floats{0, 1, 2, 3};
-  for (int block = 0; block < blocks; ++block, numbers -= kWidth) {
-    found = surplus[block] > highest ? numbers : found;
-    highest = Max(surplus[block], highest);
+  for (int first = 0; first < count; first += kWidth, numbers -= kWidth) {
+    Floats cost = Load(&table.cost[first]);
+    if (lacks_some) [[unlikely]]
+      cost = simd::OnlyAllowed(cost, offered, first);
+    const Floats surplus = Load(&table.worth[first]) - rates.Charge(cost);
+    const simd::Ints better = (cost <= most.amount) & (surplus > highest);
+    found = better ? numbers : found;
+    highest = better ? surplus : highest;
   }
   const Floats top = Greatest(highest);
   return {kMaxDepths - static_cast<int>(Greatest(highest == top ? found : Floats{})[0]), top[0]};

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <numeric>
 
+#include "tariff/economy/floats.h"
 #include "tariff/economy/stable_hash.h"
 
 namespace tariff {
@@ -208,28 +210,35 @@ void Catalog::Costs(std::span<const Compute> item_costs, std::span<Compute> cost
 void Catalog::Costs(std::span<const Compute> item_costs, std::span<const Compute> call_costs,
                     std::span<Compute> costs) const {
   const size_t count = depths_.size();
-  const size_t scorers = scorers_.size();
-  const bool calls = !call_costs.empty() && std::ranges::any_of(call_costs.first(scorers), [](Compute call) {
-    return call != Compute{};
-  });
-  // A block's sums stay in vector registers.
-  const auto sum_block = [&]<size_t kWidth>(size_t first, std::array<float, kWidth> sums) {
-    const auto add = [&](Compute each, const float* counts) {
-#pragma omp simd
-      for (size_t depth = 0; depth < kWidth; ++depth) sums[depth] += each.amount * counts[depth];
-    };
-    for (size_t scorer = 0; scorer < scorers; ++scorer)
-      add(item_costs[scorer], &items_[scorer * count + first]);
-    for (size_t scorer = 0; calls && scorer < scorers; ++scorer)
-      add(call_costs[scorer], &calls_[scorer * count + first]);
-    for (size_t depth = 0; depth < kWidth; ++depth) costs[first + depth] = {sums[depth]};
+  item_costs = item_costs.first(scorers_.size());
+  if (!call_costs.empty()) call_costs = call_costs.first(scorers_.size());
+  // A block's sums stay in registers. The last block overlaps the one before.
+  const auto sum_in_blocks = [&]<class Block>(const Block& zeros) {
+    constexpr size_t kWidth = sizeof(Block) / sizeof(float);
+    for (size_t next = 0; next < count; next += kWidth) {
+      const size_t first = std::min(next, count - kWidth);
+      Block sums = zeros;
+      const auto add = [&](std::span<const Compute> by_scorer, const float* counts) {
+        for (const Compute each : by_scorer) {
+          for (size_t part = 0; part < sums.size(); ++part) {
+            typename Block::value_type some;
+            std::memcpy(&some, counts + first + part * kWidth / sums.size(), sizeof some);
+            sums[part] += each.amount * some;
+          }
+          counts += count;
+        }
+      };
+      add(item_costs, items_.data());
+      add(call_costs, calls_.data());
+      for (size_t part = 0; part < sums.size(); ++part)
+        std::memcpy(static_cast<void*>(&costs[first + part * kWidth / sums.size()]), &sums[part],
+                    sizeof sums[part]);
+    }
   };
-  const auto sum_by = [&]<size_t kWidth>(std::array<float, kWidth> zeros) {
-    // The last block overlaps the one before.
-    for (size_t first = 0; first < count; first += kWidth) sum_block(std::min(first, count - kWidth), zeros);
-  };
-  if (count >= 16) return sum_by(std::array<float, 16>{});
-  count >= 4 ? sum_by(std::array<float, 4>{}) : sum_by(std::array<float, 1>{});
+  using Vectors = std::array<simd::Floats, 4>;
+  if (count >= sizeof(Vectors) / sizeof(float)) return sum_in_blocks(Vectors{});
+  count >= simd::kWidth ? sum_in_blocks(std::array<simd::Floats, 1>{})
+                        : sum_in_blocks(std::array<float, 1>{});
 }
 
 }  // namespace tariff

@@ -52,14 +52,13 @@ bool Books::Brief(const Order& order) const { return order.work.entry.time_left 
 bool Books::Hopeless(Time now, const Catalog& catalog, const Order& order, std::span<const PoolView> pools,
                      std::span<const Stock> stocks) const {
   const frame::Work& work = order.work;
-  if (stocks.empty()) return false;
-  return std::ranges::none_of(stocks, [&](const Stock& stock) {
+  for (const Stock& stock : stocks) {
     const Compute cost = stock.BaselineCost(catalog, work);
-    return std::ranges::any_of(pools[stock.pool].hosts, [&](const HostView& host) {
-      const HostView idle{.lanes = host.lanes, .speed = host.speed, .usable = true};
-      return idle.FitsBaseline(now, cost, order.due - now);
-    });
-  });
+    for (const HostView& host : pools[stock.pool].hosts) {
+      if (host.RunMs(cost) <= kMostTimeForBaseline * Millis(order.due - now)) return false;
+    }
+  }
+  return !stocks.empty();
 }
 
 void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools, std::span<const Stock> stocks) {

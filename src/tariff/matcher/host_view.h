@@ -46,7 +46,8 @@ struct HostView {
   // The dearest work that it could finish in time, on a host of speed 1. Its backlog gives way to work that
   // is worth more.
   Compute MostCost(Duration time_left, float backlog_ms) const;
-  // `cost` is on a host of speed 1.
+  // How long a baseline may take once it has begun. `cost` is on a host of speed 1, here and below.
+  float RunMs(Compute cost) const;
   bool FitsBaseline(Time now, Compute cost, Duration time_left) const;
   void Charge(Time now, Compute cost, Compute baseline_cost);
   // After Charge. However little lane time they take, it is not free until it has read them.
@@ -68,11 +69,13 @@ inline Compute HostView::MostCost(Duration time_left, float backlog_ms) const {
   return {speed * std::min(lanes * usable_ms, rate * (usable_ms + in_hand_ms))};
 }
 
-inline bool HostView::FitsBaseline(Time now, Compute cost, Duration time_left) const {
+inline float HostView::RunMs(Compute cost) const {
   const float doubt = speed < kAiling ? 1 / std::sqrt(speed) : 1;
-  return usable && !leaving &&
-         BaselineWaitMs(now) + doubt * cost.amount / (speed * lanes) <=
-             kMostTimeForBaseline * Millis(time_left);
+  return doubt * cost.amount / (speed * lanes);
+}
+
+inline bool HostView::FitsBaseline(Time now, Compute cost, Duration time_left) const {
+  return usable && !leaving && BaselineWaitMs(now) + RunMs(cost) <= kMostTimeForBaseline * Millis(time_left);
 }
 
 inline void HostView::Charge(Time now, Compute cost, Compute baseline_cost) {

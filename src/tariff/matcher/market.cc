@@ -4,14 +4,14 @@ namespace tariff {
 
 std::array<Compute, kMaxScorers> Stock::ItemCosts(const Catalog& catalog, const frame::Work& work) const {
   std::array<Compute, kMaxScorers> item_costs{};
-  for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
-    item_costs[scorer] = {work.bid.item_cost_us[scorer] * 1e-3F * pace[scorer]};
-  }
+  const float* item_cost_us = work.bid.item_cost_us.data();
+  for (int scorer = 0, count = catalog.scorer_count(); scorer < count; ++scorer)
+    item_costs[scorer] = {item_cost_us[scorer] * 1e-3F * pace[scorer]};
   return item_costs;
 }
 
 void Stock::Costs(const Catalog& catalog, const frame::Work& work, std::span<Compute> costs) const {
-  catalog.Costs(ItemCosts(catalog, work), call, costs);
+  catalog.Costs(ItemCosts(catalog, work), pays_for_calls ? call : std::span<const Compute>(), costs);
 }
 
 Compute Stock::BaselineCost(const Catalog& catalog, const frame::Work& work) const {

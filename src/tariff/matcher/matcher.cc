@@ -68,7 +68,7 @@ class Matcher final : public MatcherRole {
   }
   void Drain(Time now) override;
   void Expect(std::span<const uint64_t> ids) const override {
-    orders_.dispatcher().requests().Prefetch(ids, sizeof(Order));
+    orders_.dispatcher().requests().Prefetch(ids, sizeof(Order) - Order::kKeptBytes);
   }
   bool Drained() const override { return HasFinished() && budget_->Closed(); }
   void Collect(MetricSink& sink) const override;

@@ -79,8 +79,9 @@ struct Order : OpenRequest {
   std::unique_ptr<frame::Kept<frame::Reply>> doubted;
   // From a handoff on: the first host's final reply, which stands unless the second host betters it.
   std::unique_ptr<frame::Kept<frame::Reply>> held;
-  // Ready to send again.
-  frame::Kept<frame::Work> work;
+  // Ready to send again. It comes last, since a reply reads none of the bytes at its end.
+  static constexpr size_t kKeptBytes = 192;
+  frame::Kept<frame::Work, kKeptBytes> work;
 };
 
 }  // namespace tariff

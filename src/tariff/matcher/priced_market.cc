@@ -19,6 +19,8 @@ constexpr float kHealthySpeed = 0.8F;
 constexpr int kSamplesADeadline = 100;
 // Backlogs share work among classes whose priced costs differ by less than this, so any stands for the rest.
 constexpr float kFarCheaper = 2;
+// Among more hosts than this, a search with branches is quicker than one without.
+constexpr size_t kFewHosts = 32;
 
 class PricedMarket final : public Market {
  public:
@@ -111,6 +113,7 @@ void PricedMarket::Seed(std::span<const PoolView> pools, const ProductView& prod
 
 PricedMarket::Hosts PricedMarket::Candidates(Time now, const PoolView& pool, const Stock& stock,
                                              Duration time_left) const {
+  if (pool.hosts.size() > kFewHosts) return AllCandidates(now, pool, stock, time_left);
   // Nearly always the least busy host is the only one worth asking. Finding it takes no branch.
   int least = -1;
   Time least_at = kNever;
@@ -323,8 +326,11 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   if (!again) loop_->Advance(now, pools, deadline_);
   // A judge's stage follows the depth on the same host.
   hands_off_ = product.gains_by_handoff && !work.bid.study->judge();
-  const HandoffMarket::Request request = Quote(now, pools, product, work, time_left, affinity);
-  if (hands_off_) handoffs_.Begin(now, request);
+  keyed_ = false;
+  if (hands_off_ || affinity != nullptr) {
+    const HandoffMarket::Request request = Quote(now, pools, product, work, time_left, affinity);
+    if (hands_off_) handoffs_.Begin(now, request);
+  }
 
   Bargain best;
   for (const Stock& stock : product.stocks) {

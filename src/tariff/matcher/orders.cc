@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "tariff/matcher/fading.h"
 #include "tariff/mesh/open_limit.h"
 #include "tariff/mesh/tenant_load.h"
 
@@ -9,6 +10,8 @@ namespace tariff {
 namespace {
 
 constexpr size_t kMaxOpen = 200'000;
+// Of one reply, in the share of those that are short of cores.
+constexpr float kReplyWeight = 0.05F;
 // Hosts state the lane time only of work with a tenant. No share can have this name.
 constexpr std::string_view kOthers = "-";
 // What a probe that its host refuses is taken to have wasted. Hosts keep their own, exact account.
@@ -227,7 +230,8 @@ void Orders::Follow(Time now, Peer& host, frame::Reply& reply) {
   dispatcher_.OnHeard(now, host, reply.received, reply.queueing_delay + host.round_trip());
   roster_.OnLoad(now, host, reply.received, reply.load ? &*reply.load : nullptr);
   const bool short_of_cores = reply.load ? reply.load->short_of_cores : roster_.IsShortOfCores(host.link);
-  short_of_cores_ = std::lerp(short_of_cores_, short_of_cores ? 1.F : 0.F, 0.05F);
+  short_of_cores_ = short_of_cores ? std::lerp(short_of_cores_, 1.F, kReplyWeight)
+                                   : Faded(short_of_cores_, 1 - kReplyWeight);
   auto* order = static_cast<Order*>(dispatcher_.requests().Find(reply.id));
   if (order != nullptr && order->held && host.hello.resumes()) return OnSecondReply(now, *order, host, reply);
   if (order != nullptr && Doubts(now, *order, host, reply)) return;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "tariff/economy/units.h"
+#include "tariff/matcher/fading.h"
 #include "tariff/wire/report.pb.h"
 
 namespace tariff {
@@ -23,7 +24,7 @@ class Outlier {
   // A host's first reply to a request. `usual` is the peers' share of faults.
   void OnReply(Time now, wire::RankerFault fault, float usual) {
     replies_ = replies_ * kKept + 1;
-    faults_ = faults_ * kKept + (fault != wire::NO_FAULT ? 1.F : 0.F);
+    faults_ = Faded(faults_, kKept) + (fault != wire::NO_FAULT ? 1.F : 0.F);
     replied_at_ = now;
     if (fault != wire::NO_FAULT || suspect_) suspect_ = Excess(usual) > kSuspectExcess;
     if (!suspect_) proofs_ = 0;

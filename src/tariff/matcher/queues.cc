@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "tariff/economy/meter.h"
+#include "tariff/matcher/fading.h"
 #include "tariff/policy/reach.h"
 
 namespace tariff {
@@ -123,8 +124,9 @@ void Queues::OnOverflow(Time now, const ProductView& product) {
 
 void Queues::OnOrder(const ProductView& product, float value, bool may_bounce) {
   for (const Stock& stock : product.stocks) {
-    queues_[stock.pool]->turned_away *= 1 - kStep;
-    if (!may_bounce) queues_[stock.pool]->ranks.Add(value);
+    Queue& queue = *queues_[stock.pool];
+    queue.turned_away = Faded(queue.turned_away, 1 - kStep);
+    if (!may_bounce) queue.ranks.Add(value);
   }
 }
 

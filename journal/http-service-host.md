@@ -13,7 +13,7 @@ A service is a listwise scorer with one stage, so it gets whole depths and nothi
 | --- | --- | --- |
 | How to call | From the host's loop, on the project's own streams and parser, with a connection for each lane. | libcurl on a thread for each lane: two thread switches a call, and it reads proxy settings from the environment, which could change the address. |
 | An overdue call | It keeps its lane and is charged until the response comes, or for 10 s. | Freeing the lane after half a second, as for gRPC rankers: most servers go on working, so a slow replica would get more calls just when it is slow. |
-| A 4xx | It is the answer, and counts as an empty list, so its speed teaches the host nothing about items. No deeper call follows. | Calling it malformed, which carries only 512 bytes of text, so the service's body would be lost. |
+| A 4xx | It is the answer, and counts as an empty list, so its speed teaches the host nothing about items, and a replica that alone gives them is found sick. No deeper call follows. | Calling it malformed, which carries only 512 bytes of text, so the service's body would be lost. |
 | A JSON field | A streaming parser finds the place, and the value is spliced in. | Parsing and printing the body, which rewrites `1.10` and rounds long integers. |
 | A path in the URL | Refused. | A prefix, which `..` would escape. One fixed path, which would change callers. |
 

@@ -56,10 +56,10 @@ class Reply:
 class Replica:
     """It echoes each call. `status_for` may also take its time, and with 0 the replica hangs up."""
 
-    def __init__(self, address: tuple[str, int]):
+    def __init__(self, address: tuple[str, int], status: int):
         self.address = address
         self.calls: list[Call] = []
-        self.status_for: Callable[[Call], int] = lambda call: int(call.query.get("status", 200))
+        self.status_for: Callable[[Call], int] = lambda call: int(call.query.get("status", status))
         self._sockets: list[socket.socket] = []
         self.start()
 
@@ -124,14 +124,16 @@ class ServiceFleet(ByHand):
     def add_gateway(self, number: int, *flags: object) -> None:
         ports = ["--listen", f"{self.ip}:740{number}", "--listen-http", f"{self.ip}:748{number}"]
         self.start_role(f"gateway{number}", "gateway", *ports, *flags)
+        self.await_log(f"gateway{number}", "serving HTTP")
 
-    def add_replica(self, *flags: object, wait: bool = True) -> Replica:
+    def add_replica(self, *flags: object, status: int = 200) -> Replica:
+        """It waits for the host to serve, if the replica begins by answering 200."""
         number = len(self.replicas)
-        self.replicas.append(Replica((self.ip, 8000 + number)))
+        self.replicas.append(Replica((self.ip, 8000 + number), status))
         service = ["--service", f"http://{self.ip}:{8000 + number}", *(flags or ["--depth-query", "depth"])]
         place = ["--class", "standard", "--number", number, "--lanes", 2]
         self.start_role(f"host{number}", "host", *place, *service)
-        if wait:
+        if status == 200:
             self.await_log(f"host{number}", "ready\n")
             self.await_log("gateway0", "ready\n")
         return self.replicas[-1]

@@ -138,8 +138,7 @@ def test_a_service_that_cannot_answer_makes_a_503_with_the_reason(new_fleet, sta
 def test_the_depth_goes_in_a_json_field_once_the_service_is_ready(new_fleet):
     new_fleet.start_routers()
     flags = ["--depth-field", "options.effort", "--depth-values", "100=low,1000=high", "--health-path", "/up"]
-    replica = new_fleet.add_replica(*flags, wait=False)
-    replica.status_for = lambda call: 503
+    replica = new_fleet.add_replica(*flags, status=503)
     new_fleet.await_log("host0", "/up answered 503")
     assert new_fleet.ask("/early").status == 503 and not new_fleet.calls("/early")
 

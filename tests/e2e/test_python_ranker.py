@@ -289,3 +289,24 @@ def test_the_manuals_commands_work_when_pasted(tmp_path):
                             timeout=120)
     assert f"thorough {WORD}" in result.stdout, result.stdout + result.stderr
     assert "UNAVAILABLE: failed to connect" not in result.stderr
+
+
+def test_a_grpc_rankers_depth_may_be_one_call(example, example_fleet, tmp_path):
+    policy = tmp_path / "one_call.toml"
+    text = re.sub(r"(?m)^(runs|edits|careful|thorough) = .*\n", "", POLICY.read_text())
+    policy.write_text(text.replace("item_cost_us = 3", "item_cost_us = 3, one_call = true"))
+    calls = []
+    speller = example.ranker.Speller({"letters": example.ranker.letters})
+    score = speller.score
+    speller.score = lambda call, context: calls.append(call.positions.count) or score(call, context)
+    server, port = example.ranker.serve(speller, "127.0.0.1:0")
+    example_fleet.start(policy)
+    example_fleet.add_host(0, BIN / "tariff-host", "--ranker", f"127.0.0.1:{port}")
+
+    def calls_of_a_wide_answer():
+        calls.clear()
+        return example.client.correct(channel, TYPO, 100).answer.depth == "wide" and calls
+
+    with grpc.insecure_channel(example_fleet.gateway) as channel:
+        assert wait_for(calls_of_a_wide_answer, "a wide answer") == [1728]
+    server.stop(0)

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -63,9 +64,14 @@ class Trial : private RunSink {
   int Answers(NodeId host, Duration from, Duration to);
   const std::vector<RecordRow>& records() const { return records_; }
 
+  // Sees each call that a host has made.
+  std::function<void(const GrantRow&)> on_grant;
+
  private:
   void Add(const RecordRow& row) override { records_.push_back(row); }
-  void Add(const GrantRow& /*row*/) override {}
+  void Add(const GrantRow& row) override {
+    if (on_grant) on_grant(row);
+  }
   void Add(const ChangeRow& /*row*/) override {}
   void Add(const VictimRow& /*row*/) override {}
 

@@ -48,6 +48,24 @@ TEST(PolicyFile, WritesLearningsSettingsAsItReadsThem) {
   }
 }
 
+TEST(PolicyFile, TakesOneCallOnlyForALoneScorerWithOneStage) {
+  const auto with = [](const std::string& keys, const std::string& more = "") {
+    return ParsePolicy(absl::StrCat("format = 1\nclasses.a.lanes = 1\nregions.r.hosts = { a = 1 }\n",
+                                    "scorers.s = { item_cost_us = 1, ", keys, " }\n",
+                                    "depths.quick = { stages = [{ s = 10 }] }\n", more),
+                       "f");
+  };
+  const wire::Policy policy = with("one_call = true, second_calls = false").value();
+  EXPECT_TRUE(policy.scorers(0).one_call() && policy.scorers(0).no_second_calls());
+  EXPECT_TRUE(MessageDifferencer::Equals(ParsePolicy(FormatPolicy(policy), "f").value(), policy));
+  EXPECT_THAT(with("second_calls = false").status().ToString(), HasSubstr("needs one_call"));
+  EXPECT_THAT(with("one_call = true", "scorers.t = { item_cost_us = 1 }").status().ToString(),
+              HasSubstr("only scorer"));
+  EXPECT_THAT(
+      with("one_call = true", "depths.two = { stages = [{ s = 10 }, { s = 5 }] }").status().ToString(),
+      HasSubstr("more than one stage"));
+}
+
 TEST(PolicyFile, ReadsTheShippedExample) {
   EXPECT_EQ(LoadPolicyFile(TARIFF_SOURCE_DIR "/deploy/policy.toml").value().depths_size(), 25);
 }

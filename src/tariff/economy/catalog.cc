@@ -51,6 +51,8 @@ Catalog::Catalog(const wire::Policy::Product& product, bool apart) : product_(pr
     scorers_.push_back({scorer.name(), static_cast<float>(scorer.item_cost_us()),
                         static_cast<float>(scorer.max_item_cost_us())});
     Absorb(layout_, scorer.name());
+    one_call_ = scorer.one_call();
+    second_calls_ = !scorer.no_second_calls();
   }
   for (int index = 0; index < product.depths_size(); ++index) {
     Depth& depth = depths_.emplace_back();
@@ -122,6 +124,7 @@ void Catalog::CountWork() {
       items_[stage.scorer * depths_.size() + depth] += static_cast<float>(stage.items);
       ++calls_[stage.scorer * depths_.size() + depth];
     }
+    if (one_call_) continue;
     for (const Stage& stage : std::span(own.in2, baseline.end()))
       ++calls_[stage.scorer * depths_.size() + depth];
   }

@@ -90,6 +90,10 @@ class Catalog {
   DepthSet DepthsWith(ScorerSet held) const;
   DepthSet Using(int scorer) const { return using_[scorer]; }
   bool states_quality() const { return states_quality_; }
+  // Whether each depth is one call of the only scorer, in place of the baseline.
+  bool one_call() const { return one_call_; }
+  // Whether a request that may have been called may be called again.
+  bool second_calls() const { return second_calls_; }
   // Every depth, each after its parent.
   const std::vector<int>& parents_first() const { return parents_first_; }
   // In the order of their places.
@@ -105,7 +109,8 @@ class Catalog {
 
   // Fills `costs` with each whole depth's cost, given what one item costs in each scorer.
   void Costs(std::span<const Compute> item_costs, std::span<Compute> costs) const;
-  // Likewise, with what a call of each scorer costs. Each stage is a call, and the baseline has its own.
+  // Likewise, with what a call of each scorer costs. Each stage is a call, and the baseline has its own
+  // unless a depth replaces it.
   void Costs(std::span<const Compute> item_costs, std::span<const Compute> call_costs,
              std::span<Compute> costs) const;
   // The same at the policy's figures.
@@ -129,6 +134,8 @@ class Catalog {
   DepthSet enabled_ = 0;
   uint64_t layout_ = 0;
   bool states_quality_ = false;
+  bool one_call_ = false;
+  bool second_calls_ = true;
 };
 
 // Whether doing `whole` completes `part` on the way.

@@ -75,6 +75,9 @@ void Calls::Start(Time now, Inquiry& call, const Pipeline& pipeline, const std::
   if (dispatcher_.IsShort(call)) work.entry.short_timeout = call.timeout;
   call.work.Own();
   call.waits = call.waits && !cells(now).LongEmpty(now, cells(now).HoldersOf(call.product));
+  call.second_calls = pipeline.catalog().second_calls();
+  // The caller's first copy may be running elsewhere.
+  if (!call.second_calls && work.attempt.retry) return dispatcher_.Finish(now, call);
   dispatcher_.Start(now, call);
 }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "tariff/host/deep_calls.h"
 #include "tariff/mesh/silence.h"
 
 namespace tariff {
@@ -62,7 +63,7 @@ int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready
 // Returns `now` if it has started a call or ended the job's work, and otherwise when to try again.
 Time TryRun(Time now, const Workload& work, Job& job) {
   const Job::Ready ready = job.ready().value_or(Job::Ready{});
-  const bool optional = job.has_baseline();
+  const bool optional = job.NextIsOptional();
   const bool stops = work.lanes.interruptible();
   const Compute fixed = work.paces.Fixed(ready.scorer);
   int items = ItemsToTake(now, work, job, ready, fixed, stops);
@@ -146,16 +147,7 @@ Job* NextOptional(const Workload& work) {
   return next->job;
 }
 
-}  // namespace
-
-bool Workload::Open(Job& job) const {
-  const ScorerKey scorer = job.ready().value_or(Job::Ready{}).scorer;
-  const absl::Status opened = job.Open();
-  if (!opened.ok()) on_failure(job, scorer, opened);
-  return opened.ok();
-}
-
-Time StartCalls(Time now, const Workload& work) {
+Time StartCalls(Time now, const Workload& work, DeepCalls& deep_calls) {
   MeteredLanes& lanes = work.lanes;
   int waiting = 0;
   Time quiet_until = kNever;
@@ -164,6 +156,9 @@ Time StartCalls(Time now, const Workload& work) {
   // Starting baselines makes no call yield.
   const bool preempts = lanes.AnyYields();
   for (Job* job : work.jobs.baselines()) {
+    if (job->one_call() && lanes.AnyIdle() &&
+        deep_calls.Take(now, *job, lanes.Duty(now), [&] { return TryRun(now, work, *job); }))
+      continue;
     // Later work may pass a job that waits for its own calls, but not one that waits for the meter.
     while (ready == now && lanes.AnyIdle() && job->MayRun()) ready = TryRun(now, work, *job);
     if (job->MayRun() && ready != kNever) {
@@ -190,6 +185,21 @@ Time StartCalls(Time now, const Workload& work) {
     if (job->done()) ready = now;
   }
   return ready > now ? ready : kNever;
+}
+
+}  // namespace
+
+bool Workload::Open(Job& job) const {
+  const ScorerKey scorer = job.ready().value_or(Job::Ready{}).scorer;
+  const absl::Status opened = job.Open();
+  if (!opened.ok()) on_failure(job, scorer, opened);
+  return opened.ok();
+}
+
+Time StartCalls(Time now, const Workload& work) {
+  DeepCalls deep_calls;
+  const Time retry_at = StartCalls(now, work, deep_calls);
+  return std::min(retry_at, deep_calls.retry_at());
 }
 
 }  // namespace tariff

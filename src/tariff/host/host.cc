@@ -479,7 +479,8 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
   reply.warm_cost.clear();
   frame::Answer& answer = reply.outcome.answer.emplace();
   reply.depth = job.Answer(answer);
-  reply.empty = answer.items.empty() && answer.payload.empty() && !(answer.quality.value_or(0) > 0);
+  reply.empty =
+      job.rejected() || (answer.items.empty() && answer.payload.empty() && !(answer.quality.value_or(0) > 0));
   if (!provisional && answer.payload.size() > KeptAnswer::kMostReusedBytes)
     answer.bulk = job.ReleasePayload();
   job.HandOff(reply);

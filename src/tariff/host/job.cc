@@ -105,6 +105,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline
   if (work.bid.study || pipeline.staged() || terms.fixed_depth || !terms.later_worth.empty())
     ReadRareTerms(work);
   if (HandsOff(work)) BeginLeg(work);
+  if (catalog().one_call()) BeginAsOneCall(work.attempt.retry);
 }
 
 Job::~Job() = default;
@@ -152,6 +153,7 @@ void Job::Withdraw(DepthSet depths) {
 }
 
 bool Job::CanRisk(DepthSet depths) const {
+  if (one_call()) return false;
   int fallback = kBaseline;
   for (DepthSet rest = allowed_ & ~depths; rest != 0; rest &= rest - 1) {
     if (worth(std::countr_zero(rest)) > worth(fallback)) fallback = std::countr_zero(rest);
@@ -175,6 +177,8 @@ void Job::SplitAtDepths() {
 }
 
 void Job::LimitCalls(int batch_items, const Pace& pace) {
+  // Lanes that share calls plan them by stages, and cannot skip a baseline.
+  if (one_call()) Stop(v1::Explanation::PLACEMENT);
   costs_.LimitCalls(batch_items);
   Reprice(pace);
 }
@@ -212,6 +216,7 @@ void Job::Trust(int scorer, bool timed) {
 }
 
 void Job::Forgo(DepthSet depths) {
+  if (call_ == OneCall::kDeep) return;
   // The judge's depth is none of the servable ones.
   allowed_ &= (servable_ | (leg_ ? leg_->sold : 0)) & ~depths;
   steps_.Invalidate();
@@ -311,7 +316,7 @@ void Job::Refresh() {
   const Depth& depth = aim();
   if (const std::optional<Progress::Claim> claim = NextClaim(depth)) {
     claim_ = *claim;
-    ready_ = ReadyFor(depth, *claim, has_baseline_);
+    ready_ = ReadyFor(depth, *claim, NextIsOptional());
   }
 }
 
@@ -383,6 +388,7 @@ void Job::Isolate(int scorer) {
 }
 
 void Job::FailFrom(int item, const BatchResult& result) {
+  if (call_ == OneCall::kDeep) return FailDeepCall(result, ErrorOf(result));
   // Optional items may have gone along with the baseline's last, and be back before its others.
   const std::vector<Stage>& baseline = catalog().depths()[kBaseline].stages;
   if (!has_baseline_ && (baseline.size() > 1 || item < baseline.front().items))
@@ -410,6 +416,7 @@ absl::Status Job::Open() {
 }
 
 Batch Job::Take(int items, bool optional) {
+  if (call_ == OneCall::kOpen) CommitToOneCall();
   const Depth& depth = catalog().depths()[optional ? target_ : kBaseline];
   const bool is_ready = ready_ && optional == has_baseline_;
   Progress::Claim claim = is_ready ? claim_ : progress_.Next(depth).value_or(Progress::Claim{});
@@ -458,6 +465,8 @@ bool Job::Return(const Batch& batch, const BatchResult& result,
   }
   if (worth(target_) <= worth(best_)) target_ = best_;
   Refresh();
+  // A lane may hand a call back unmade.
+  if (best_ == kBaseline && !result.failed && call_ == OneCall::kDeep) FallBack();
   return borne_out;
 }
 

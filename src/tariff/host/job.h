@@ -17,6 +17,7 @@
 #include "tariff/host/progress.h"
 #include "tariff/host/steps.h"
 #include "tariff/host/write_times.h"
+#include "tariff/mesh/one_call.h"
 #include "tariff/mesh/pooled.h"
 #include "tariff/mesh/role.h"
 
@@ -91,12 +92,15 @@ class Job final : public Pooled {
   // When it is to leave. A baseline may go on into the time that is kept for a handoff.
   Time due() const { return due_; }
   Time baseline_due() const { return due_ + reserved(); }
+  // When its work is planned to end.
+  Time plan_by() const { return std::min(due_, plan_by_); }
   const Rank& rank() const { return listing_.rank; }
   JobPtr Share() { return JobPtr(this); }
   bool queued() const { return listing_.tally != nullptr; }
   // A `busy` host has several requests in each period of writes.
   void Arrive(Time now, bool busy) {
     arrived_ = now;
+    if (one_call()) plan_by_ = now + OneCallWithin(due_ - now, catalog().second_calls());
     write_times_ = {now, baseline_due(), pipeline_.deadline(), busy};
   }
   const WriteTimes& write_times() const { return write_times_; }
@@ -138,6 +142,9 @@ class Job final : public Pooled {
   void PlanScorerAt(int scorer, Compute room, const Pace& pace);
 
   bool has_baseline() const { return has_baseline_; }
+  bool CanAnswer() const { return has_baseline_ && (call_ != OneCall::kDeep || done()); }
+  bool NextIsOptional() const { return has_baseline_ || (call_ == OneCall::kOpen && target_ != kBaseline); }
+  bool aimed() const { return aimed_; }
   bool on_a_lane() const { return progress_.OnALane(); }
   // The ranker died under one of its calls, or never ended one.
   bool lost_a_call() const { return lost_a_call_; }
@@ -154,6 +161,8 @@ class Job final : public Pooled {
   }
   // Aims for those of them that were chosen. Returns whether that gives up worth that was planned before.
   bool Aim(const Knapsack::Choice& choice, Price price) {
+    // The aim of a call that a lane has taken is final.
+    if (call_ > OneCall::kOpen) return false;
     aimed_ = true;
     spare_ = choice.spare;
     standing_ = choice.standing;
@@ -240,6 +249,10 @@ class Job final : public Pooled {
   frame::Bulk ReleasePayload();
   // What the ranking has passed over, whichever depth it is answered at.
   std::string Warning() const;
+  // Whether its ranker has called the request bad, in the answer itself.
+  bool rejected() const {
+    return deeper_ ? deeper_->ranked.rejected : baseline_ && baseline_->ranked.rejected;
+  }
   bool answered() const { return baseline_ || resumed(); }
   v1::Explanation* explanation() { return reasons_ ? &reasons_->explanation : nullptr; }
 
@@ -255,9 +268,17 @@ class Job final : public Pooled {
   // Adds to its final answer what a second host needs, if one is to go on.
   void HandOff(frame::Reply& reply) const;
 
+  // job_one_call.cc
+  bool one_call() const { return call_ != OneCall::kNo; }
+  // Gives up the depths whose call would no longer end in time, on lanes that get on for the share `duty` of
+  // the time. Returns when its aim would be among those: kNever for the baseline, or once a lane has it.
+  Time KeepToTime(Time now, float duty);
+
  private:
   friend class JobQueue;
   friend JobPtr;
+  // Whether its depth is one call, and which one a lane has taken.
+  enum class OneCall : uint8_t { kNo, kOpen, kShallow, kDeep };
   struct Listing {
     // Null unless it is in a queue.
     Tally* tally = nullptr;
@@ -309,11 +330,15 @@ class Job final : public Pooled {
   }
   // The rest of Aim, which most solutions leave nothing for.
   bool Reaim(int planned, Ledger::Step::Fate next);
+  void BeginAsOneCall(bool is_copy);
+  void CommitToOneCall();
+  void FallBack();
+  void FailDeepCall(const BatchResult& result, const absl::Status& error);
   void BeginLeg(const frame::Work& work);
   // Has the ranking name what it keeps, if it has stopped at a head that is sold.
   absl::Status EndFirstLeg();
   absl::Status OpenStage(int stage);
-  const Depth& aim() const { return catalog().depths()[has_baseline_ ? target_ : kBaseline]; }
+  const Depth& aim() const { return catalog().depths()[NextIsOptional() ? target_ : kBaseline]; }
   void FixAt(int depth, v1::Explanation::Stop why);
   void KeepToArm(bool candidate);
   void DropLeftOut(const frame::Work& work);
@@ -341,6 +366,7 @@ class Job final : public Pooled {
   // Members are in the order of how often they are used. Each solution reads or writes those up to `steps_`.
   Listing listing_;
   Time due_;
+  Time plan_by_ = kNever;
   // Null unless the request asks for an explanation.
   std::unique_ptr<Reasons> reasons_;
   // Every depth that it has aimed for.
@@ -359,6 +385,7 @@ class Job final : public Pooled {
   bool has_baseline_ = false;
   bool aimed_ = false;
   bool closed_ = false;
+  OneCall call_ = OneCall::kNo;
   Steps steps_;
 
   // Each call uses these.

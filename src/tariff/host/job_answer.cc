@@ -31,6 +31,7 @@ absl::Status Trim(Ranked& ranked, uint32_t wanted) {
 }  // namespace
 
 absl::Status Job::ConcludeAt(int depth, ConclusionPtr& conclusion) const {
+  if (depth == kBaseline && call_ == OneCall::kDeep) return absl::InternalError("no baseline has run");
   if (depth == kBaseline && kept_baseline_) {
     conclusion = std::make_unique<Conclusion>(*kept_baseline_);
     return absl::OkStatus();

@@ -59,6 +59,11 @@ class Progress {
 
   // From here on the ranking keeps to its path. Until then, any depth may start again where it differs.
   void Commit() { committed_ = true; }
+  // Forgets the path. No items are on a lane.
+  void StartOver() {
+    open_ = -1;
+    committed_ = false;
+  }
   // Another host has scored these stages.
   void StartAfter(const std::vector<Stage>& stages) {
     std::ranges::copy(stages, path_.begin());

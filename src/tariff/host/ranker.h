@@ -24,6 +24,9 @@ struct Ranked {
   std::vector<float> scores;
   // For the caller: what the ranker passed over in the request.
   std::string warning;
+  // The payload tells the caller that its request is bad. A host that says so far more often than its peers
+  // is taken for sick.
+  bool rejected = false;
 };
 
 // One request's ranking in progress. Its stages run in order. The host may change the depth that it aims

@@ -109,7 +109,7 @@ void Scheduler::Expire(Time now) {
     Compute room;
     if (job.due() > now && job.on_a_lane()) {
       ++index;
-    } else if (job.has_baseline()) {
+    } else if (job.CanAnswer()) {
       if (job.on_a_lane()) job.OnOverdue(lanes_.RanFor(now, job));
       if (!job.done()) job.Stop(hung_ ? v1::Explanation::FAILURE : v1::Explanation::DEADLINE);
       Leave(now, job);
@@ -142,14 +142,15 @@ Compute Scheduler::Outlook::Room(Duration time_left) const {
 }
 
 Compute Scheduler::RoomFor(Time now, Job& job, Compute committed) {
+  if (job.one_call()) job.KeepToTime(now, outlook_.duty);
   // The little that is always left lets a job wait for its last items, which are on a lane already.
-  const Compute room = std::max(outlook_.Room(job.due() - now) - committed, Compute{0.01F});
+  const Compute room = std::max(outlook_.Room(job.plan_by() - now) - committed, Compute{0.01F});
   if (job.explanation() != nullptr && lanes_.allowance() < 1) {
     Outlook unlimited = outlook_;
     unlimited.working = unlimited.width = static_cast<float>(lanes_.Working(now));
     unlimited.allowance = 1;
     unlimited.balance = {};
-    job.set_withheld(unlimited.Room(job.due() - now) - committed - room);
+    job.set_withheld(unlimited.Room(job.plan_by() - now) - committed - room);
   }
   return room;
 }
@@ -217,7 +218,7 @@ void Scheduler::Retire(Time now) {
   while (Job* job = jobs_.TakeProgressed()) {
     if (job->done() || !job->status().ok()) {
       Leave(now, *job);
-    } else if (job->has_baseline() && !job->answered()) {
+    } else if (job->CanAnswer() && !job->answered()) {
       send_at_ = std::min(send_at_, NextWrite(std::max(now, job->write_times().baseline_by), *job));
       unanswered_.push_back(job);
     }

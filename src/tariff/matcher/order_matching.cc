@@ -146,6 +146,10 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   frame::Work& work = order.work;
   work.attempt.may_bounce =
       !queues_.Crowded(product) && HasOtherHost(roster_.views(), product) && Dispatcher::MayBounce(order);
+  if (product.pipeline->catalog().one_call()) {
+    work.attempt.retry = order.retry || order.MayHaveRun();
+    order.one_call = !work.attempt.retry;
+  }
   Deliver(now, order, host);
   // Another cell may be able to serve it for certain.
   if (order.long_shot && !std::exchange(order.warned, true)) Warn(now, order);

@@ -144,6 +144,7 @@ void Orders::Start(Time now, Order& order) {
     return dispatcher_.Finish(now, order);
   }
   const ProductView& product = *ProductOf(order);
+  order.second_calls = product.pipeline->catalog().second_calls();
   queues_.OnOrder(product, value, order.may_bounce);
   const bool refused =
       order.may_bounce ? queues_.Crowded(product)

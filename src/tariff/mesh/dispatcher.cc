@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "tariff/mesh/one_call.h"
 #include "tariff/policy/callers_deadline.h"
 
 namespace tariff {
@@ -142,6 +143,7 @@ Time Dispatcher::HedgeAt(const OpenRequest& request, const Attempt& attempt, con
   // The router above needs time for another way too.
   if (kind_ == Peers::kHosts) {
     const Duration time = std::max(last - attempt.at, Duration::zero());
+    if (request.one_call) return request.second_calls ? attempt.at + FallbackAfter(time) : kNever;
     return attempt.at + std::clamp(std::min(overdue - attempt.at, 2 * usual_.get()), time / 3,
                                    std::max(time / 2, patience));
   }
@@ -230,7 +232,8 @@ bool Dispatcher::Send(Time now, OpenRequest& request) {
   const auto spent = std::ranges::count_if(request.attempts, [&](const Attempt& attempt) {
     return attempt.state != State::kBounced && (attempt.timed_out || Find(attempt.link) != nullptr);
   });
-  const bool may_go = std::cmp_less(spent, kMostAttempts) && MayRisk(request) && AffordsError(request);
+  const bool may_go =
+      std::cmp_less(spent, kMostAttempts) && request.MayBeSent() && MayRisk(request) && AffordsError(request);
   Upstream* peer = may_go ? hop_.Choose(now, request) : nullptr;
   if (peer == nullptr) return false;
   if (now >= survey_at_) Survey(now);
@@ -352,7 +355,8 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
     if (request.warned || pressed) Warn(now, request);
     return;
   }
-  if (!may_answer && !(request.waits && MayPass(request.reason))) return Finish(now, request);
+  if (!may_answer && !(request.waits && MayPass(request.reason) && request.MayBeSent()))
+    return Finish(now, request);
   requests_.SetResend(request, now + RhythmOf(request).pulse);
   Warn(now, request);
 }

@@ -83,6 +83,11 @@ struct OpenRequest : Pooled {
   }
   Attempt* On(LinkId link) { return const_cast<Attempt*>(std::as_const(*this).On(link)); }
   bool Has(Attempt::State state) const { return std::ranges::count(attempts, state, &Attempt::state) > 0; }
+  // Only a bounce shows that an attempt has called no ranker.
+  bool MayHaveRun() const {
+    return std::ranges::count(attempts, Attempt::State::kBounced, &Attempt::state) < std::ssize(attempts);
+  }
+  bool MayBeSent() const { return second_calls || !MayHaveRun(); }
   bool answered() const { return winner != LinkId{}; }
   uint32_t casualties() const { return earlier_casualties + own_casualties; }
 
@@ -103,6 +108,10 @@ struct OpenRequest : Pooled {
   bool retry = false;
   // Nobody above will try another way, so it waits for one to appear.
   bool waits = false;
+  // False if its product forbids a second call.
+  bool second_calls = true;
+  // Its latest attempt may be one deep call, with no baseline before it.
+  bool one_call = false;
   // Its sender has been told to try elsewhere too.
   bool warned = false;
   Time warned_at = kLongAgo;

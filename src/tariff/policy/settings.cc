@@ -88,9 +88,10 @@ void ListTables(const Policy::Product& product, const std::string& prefix, std::
                                   ? ", max_item_cost_us = " + FormatNumber(scorer.max_item_cost_us())
                                   : "";
     const std::string speed = scorer.speed().empty() ? "" : ", speed = " + NumberTable(scorer.speed());
-    out.push_back(
-        {prefix + "scorers", FormatKey(scorer.name()),
-         absl::StrCat("{ item_cost_us = ", FormatNumber(scorer.item_cost_us()), bound, speed, " }")});
+    out.push_back({prefix + "scorers", FormatKey(scorer.name()),
+                   absl::StrCat("{ item_cost_us = ", FormatNumber(scorer.item_cost_us()), bound, speed,
+                                scorer.one_call() ? ", one_call = true" : "",
+                                scorer.no_second_calls() ? ", second_calls = false" : "", " }")});
   }
   const auto stage = [](const Policy::Stage& s) {
     return absl::StrCat("{ ", FormatKey(s.scorer()), " = ", s.items(), " }");

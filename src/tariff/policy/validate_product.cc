@@ -36,6 +36,7 @@ class ProductChecker : FaultFinder {
       Within({"scorers", scorer.name(), "item_cost_us"}, scorer.item_cost_us(), kMinFactor, kMaxMillis * 1e3);
       for (const auto& [hardware, speed] : scorer.speed())
         Within({"scorers", scorer.name(), "speed", hardware}, speed, kMinFactor, kMaxFactor);
+      OneCall(scorer);
       if (!scorer.has_max_item_cost_us()) continue;
       Within({"scorers", scorer.name(), "max_item_cost_us"}, scorer.max_item_cost_us(), kMinFactor,
              kMaxMillis * 1e3);
@@ -44,6 +45,20 @@ class ProductChecker : FaultFinder {
              "is an upper bound, so it must be at least item_cost_us, which is ",
              FormatNumber(scorer.item_cost_us()));
       }
+    }
+  }
+
+  void OneCall(const Policy::Scorer& scorer) {
+    if (!scorer.one_call()) {
+      if (scorer.no_second_calls())
+        Fail({"scorers", scorer.name(), "second_calls"}, "false needs one_call = true");
+      return;
+    }
+    const Path path = {"scorers", scorer.name(), "one_call"};
+    if (product_.scorers_size() > 1) Fail(path, "it must then be its product's only scorer");
+    if (!product_.learning().judge().empty()) Fail(path, "a judge would be a second call");
+    for (const auto& depth : product_.depths()) {
+      if (depth.stages_size() > 1) Fail(path, "the depth ", depth.name(), " has more than one stage");
     }
   }
 

@@ -32,6 +32,7 @@ class ServiceLanes::Lane {
     connection_.Call(
         now, {.bytes = request.Write(owner_.service_.ValueFor(batch.end).value_or(""), batch.due - now),
               .is_head = request.is_head(),
+              .repeatable = ranking().repeatable(),
               .until = now + call_.limit + owner_.longest_call_});
   }
 

@@ -24,7 +24,7 @@ absl::StatusOr<int> ServiceRanking::Take(int items, int status, std::string pack
 Ranked ServiceRanking::Conclude(const Depth& depth) {
   const auto* found =
       std::ranges::find(responses_, depth.stages.front().items, &std::pair<int, std::string>::first);
-  return {.payload = found != responses_.end() ? found->second : ""};
+  return {.payload = found != responses_.end() ? found->second : "", .rejected = rejected_};
 }
 
 absl::StatusOr<std::unique_ptr<Ranking>> ServiceRanker::Begin(const v1::RankRequest& request,
@@ -40,7 +40,7 @@ absl::StatusOr<std::unique_ptr<Ranking>> ServiceRanker::Begin(const v1::RankRequ
   if (Has(excluded, kBaseline))
     return absl::FailedPreconditionError(
         "a service's baseline must be one stage, and among any --depth-values");
-  return std::make_unique<ServiceRanking>(*std::move(made), excluded);
+  return std::make_unique<ServiceRanking>(*std::move(made), excluded, catalog.second_calls());
 }
 
 }  // namespace tariff::service

@@ -9,12 +9,14 @@ using Policy = wire::Policy;
 
 void ReadScorers(const Value& table, Policy::Product& product) {
   for (const Value& entry : table["scorers"].Members()) {
-    entry.AllowOnly({"item_cost_us", "max_item_cost_us", "speed"});
+    entry.AllowOnly({"item_cost_us", "max_item_cost_us", "speed", "one_call", "second_calls"});
     Policy::Scorer& scorer = *product.add_scorers();
     scorer.set_name(entry.key());
     scorer.set_item_cost_us(entry["item_cost_us"].Number());
     if (const Value bound = entry["max_item_cost_us"]) scorer.set_max_item_cost_us(bound.Number());
     ReadNumbers(entry["speed"], *scorer.mutable_speed());
+    if (const Value one = entry["one_call"]) scorer.set_one_call(one.Flag());
+    if (const Value second = entry["second_calls"]) scorer.set_no_second_calls(!second.Flag());
   }
   for (const Value& name : table["disabled"].Items()) {
     Policy::Scorer* scorer = Named(*product.mutable_scorers(), name.Text());

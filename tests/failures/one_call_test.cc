@@ -1,0 +1,152 @@
+// A product whose depth is one call in place of the baseline, on replicas whose calls cannot be stopped.
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "absl/strings/str_cat.h"
+#include "failures/trial.h"
+#include "lab/random_faults.h"
+
+namespace tariff::lab {
+namespace {
+
+enum class Calls { kTwo, kOne, kNeverTwo };
+
+// Its depths take from 5 to 50 ms.
+constexpr const char* kReplicas = R"(
+  disabled = ["medium", "large", "rerank"]
+  classes.replica = { lanes = 2, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, call_us = 2000 }
+)";
+
+// Baselines alone fill these 12 lanes at 2,400 requests a second.
+std::string Replicas(int rate) {
+  return absl::StrCat(kReplicas, "regions.east = { hosts = { replica = 6 }, rate = ", rate, " }");
+}
+
+sim::Options With(Calls calls) {
+  sim::Options options;
+  options.edit_policy = [calls](wire::Policy& policy) {
+    policy.mutable_scorers()->DeleteSubrange(1, policy.scorers_size() - 1);
+    policy.mutable_scorers(0)->set_one_call(calls != Calls::kTwo);
+    policy.mutable_scorers(0)->set_no_second_calls(calls == Calls::kNeverTwo);
+    auto& depths = *policy.mutable_depths();
+    depths.erase(
+        std::remove_if(depths.begin(), depths.end(), [](auto& one) { return one.stages_size() > 1; }),
+        depths.end());
+    for (wire::Policy::HardwareClass& hardware : *policy.mutable_classes()) hardware.clear_speed();
+  };
+  return options;
+}
+
+// Counts each request's calls, from the hosts' grants.
+class CountedTrial : public Trial {
+ public:
+  CountedTrial(Scenario scenario, Calls calls) : Trial(std::move(scenario), With(calls)) {
+    on_grant = [this](const GrantRow& grant) { ++calls_[grant.request_id]; };
+  }
+
+  double CallsARequest() const {
+    double sum = 0;
+    for (const auto& [request, calls] : calls_) sum += calls;
+    return sum / static_cast<double>(records().size());
+  }
+  int MostCalls() const {
+    return std::ranges::max_element(calls_, {}, [](const auto& entry) { return entry.second; })->second;
+  }
+
+ private:
+  std::map<uint64_t, int> calls_;
+};
+
+// A tenfold slowdown is the most that the budgets are promised to hold through.
+constexpr std::array kFaults = {R"({ at_s = 5, do = "kill", fraction = 0.15, for_s = 3 })",
+                                R"({ at_s = 5, do = "pause", fraction = 0.15, for_s = 3 })",
+                                R"({ at_s = 5, do = "slow", fraction = 0.15, factor = 0.1, for_s = 3 })",
+                                R"({ at_s = 5, do = "kill", role = "router", fraction = 0.5, for_s = 3 })",
+                                R"({ at_s = 5, do = "pause", role = "router", fraction = 0.5, for_s = 3 })",
+                                R"({ at_s = 5, do = "budget", value = 0.4 })"};
+
+TEST(OneCall, InCalmARequestIsOneCallAndGainsAsMuchAsByStages) {
+  for (const int rate : {100, 600, 1800}) {
+    CountedTrial staged(Script(8s, Replicas(rate)), Calls::kTwo);
+    CountedTrial one(Script(8s, Replicas(rate)), Calls::kOne);
+    staged.Finish();
+    one.FinishAndCheck();
+    EXPECT_EQ(one.Unanswered(), 0) << rate;
+    EXPECT_LE(one.CallsARequest(), 1.03) << rate;
+    EXPECT_GT(staged.CallsARequest(), 1.03) << rate;
+    EXPECT_GT(one.Lift(2s, 8s), 0.97 * staged.Lift(2s, 8s)) << rate;
+  }
+}
+
+TEST(OneCall, TheFallbackAnswersThroughAFault) {
+  for (const char* fault : kFaults) {
+    SCOPED_TRACE(fault);
+    CountedTrial trial(Script(12s, Replicas(600), fault), Calls::kOne);
+    trial.FinishAndCheck();
+    EXPECT_EQ(trial.Unanswered(), 0);
+    EXPECT_LE(trial.CallsARequest(), 1.03);
+  }
+}
+
+// Every lane may then be held by an overdue call, with none left for its fallback.
+TEST(OneCall, WhenAllReplicasSlowAtOnceFewAreRefusedAndOnlyAtFirst) {
+  CountedTrial trial(Script(12s, Replicas(600), R"({ at_s = 5, do = "slow", factor = 0.33, for_s = 3 })"),
+                     Calls::kOne);
+  trial.FinishAndCheck({"refused_by_worst_fault"});
+  // A deadline's worth.
+  EXPECT_LE(trial.Unanswered(), 600 * 0.18);
+  EXPECT_EQ(trial.Unanswered(6s), 0);
+  EXPECT_LE(trial.CallsARequest(), 1.03);
+}
+
+TEST(OneCall, WithoutSecondCallsAFaultRefusesWhatItCatchesAndRepeatsNothing) {
+  for (const char* fault : kFaults) {
+    SCOPED_TRACE(fault);
+    CountedTrial trial(Script(12s, Replicas(600), fault), Calls::kNeverTwo);
+    trial.FinishAndCheck({"refused_by_worst_fault", "refused_without_cause"});
+    EXPECT_EQ(trial.MostCalls(), 1);
+    EXPECT_EQ(trial.Unanswered({}, 4750ms) + trial.Unanswered(9s), 0);
+    EXPECT_LE(trial.Unanswered(), 600 * 0.18);
+  }
+}
+
+class OneCallUnderRandomFaults : public ::testing::TestWithParam<int> {
+ protected:
+  static Scenario Faulty() {
+    Scenario scenario = Script(20s, absl::StrCat(kReplicas, R"(
+      regions.east = { hosts = { replica = 6 }, rate = 400, rtt_ms = { west = 40, north = 30 } }
+      regions.west = { hosts = { replica = 6 }, rate = 400, rtt_ms = { north = 50 } }
+      regions.north = { hosts = { replica = 6 }, rate = 400 })"));
+    scenario.seed = GetParam();
+    AddRandomFaults(scenario, scenario.seed);
+    // These name scorers that this product lacks.
+    std::erase_if(scenario.events, [](const Event& event) { return event.kind == Event::Kind::kPolicy; });
+    return scenario;
+  }
+};
+
+// These hosts share no calls. The check leaves 3 us for rounding, and a drifting clock takes 10 us from a
+// call of 50 ms.
+constexpr const char* kShortByDrift = "answers_in_overfull_calls";
+
+TEST_P(OneCallUnderRandomFaults, KeepsThePromisesAndRefusesUnderOneInAThousand) {
+  CountedTrial trial(Faulty(), Calls::kOne);
+  trial.FinishAndCheck({"refused_by_worst_fault", kShortByDrift});
+  EXPECT_LT(trial.Unanswered(), std::ssize(trial.records()) / 1000);
+  EXPECT_EQ(trial.Unanswered(18s), 0);
+  EXPECT_LE(trial.CallsARequest(), 1.03);
+}
+
+TEST_P(OneCallUnderRandomFaults, RepeatsNothingIfThatIsForbidden) {
+  CountedTrial trial(Faulty(), Calls::kNeverTwo);
+  trial.FinishAndCheck(
+      {"refused_by_worst_fault", "refused_by_worst_loss", "refused_without_cause", kShortByDrift});
+  EXPECT_EQ(trial.MostCalls(), 1);
+  EXPECT_EQ(trial.Unanswered(18s), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, OneCallUnderRandomFaults, ::testing::Range(1, 4));
+
+}  // namespace
+}  // namespace tariff::lab

@@ -48,5 +48,7 @@ and a gRPC caller can send the same. The host must then trust nothing in it, whi
 
 In the last row the fleet was overloaded, and refused two thirds of the requests or more. Their cost is counted against the answers.
 
-**The goal was a gateway and a matcher together at nginx's cost, and it is missed:** they take 1.4 to 2 times as much for small bodies, and six times or more for large ones. With small bodies the gateway's profile is flat, and a third of it is the kernel.
+After the roles moved to fixed frames, three runs at 32 connections gave much the same. At 200 bytes nginx took 23 to 26, the gateway 26 to 32 and the matchers 15 to 18. The HTTP link still builds a protobuf request, which the gateway converts.
+
+**The goal was a gateway and a matcher together at nginx's cost, and it is missed:** they take 1.4 to 2 times as much for small bodies, and about six times for large ones. With small bodies the gateway's profile is flat, and a third of it is the kernel.
 With large ones, 30% is encryption, 17% copies and 32% the kernel. An answer is decrypted and encrypted again at each hop. Running the two roles in one thread would save a hop, and sealing long answers from end to end, as requests are, would save the matcher's share of that.

@@ -54,7 +54,7 @@ TEST(ProductFile, RefusesOneProductTooMany) {
   std::string file = kSamplePolicy;
   for (int product = 1; product < kMaxProducts; ++product) file += Listing(absl::StrCat("p", product));
   EXPECT_EQ(FaultIn(file), "");
-  EXPECT_THAT(FaultIn(file + Listing("more")), HasSubstr("at most 256, not 257"));
+  EXPECT_THAT(FaultIn(file + Listing("more")), HasSubstr("at most 1024, not 1025"));
 }
 
 }  // namespace

@@ -13,7 +13,7 @@
 
 namespace tariff {
 
-inline constexpr int kMaxProducts = 256;
+inline constexpr int kMaxProducts = 1024;
 
 // One version's pipelines, one for each product. An edit of one product leaves every other pointer as it was.
 class Pipelines {

@@ -15,7 +15,7 @@ inline constexpr int kMaxNameLength = 63;
 inline constexpr char kNameRule[] =
     "a name is 1 to 63 letters, digits, '_', '-' or '.', and starts with a letter or digit";
 inline constexpr int kMaxClasses = 32;
-inline constexpr int kMaxDepthsInAll = 8192;
+inline constexpr int kMaxDepthsInAll = 32768;
 inline constexpr int kMaxCells = 16384;
 inline constexpr uint32_t kMaxCellHosts = 4096;
 inline constexpr uint32_t kMaxHostNumber = 999'999'999;

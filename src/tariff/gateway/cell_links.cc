@@ -43,12 +43,11 @@ bool CellLinks::PlaceMatchers(const Snapshot& snapshot, int index, const Matcher
   if (matchers == region.matchers && groups == region.groups) return false;
   region.cells.clear();
   for (const membership::Member& matcher : matchers) region.cells[matcher.name].addresses = {matcher.address};
-  const membership::Placement placement = membership::PlacementOf(matchers, groups);
-  for (const auto& [key, shard] : placement.shards()) {
+  region.placement = membership::PlacementOf(matchers, groups);
+  for (const auto& [key, shard] : region.placement.shards()) {
     Cell& home = region.cells[matchers[shard.home].name];
     home.hosts += static_cast<float>(std::max(shard.hosts, 1.0));
-    const std::vector<size_t> order = placement.Order(key);
-    home.successors.emplace_back(order.begin() + 1, order.end());
+    home.shards.push_back(key);
   }
   region.matchers = std::move(matchers);
   region.groups = std::move(groups);
@@ -116,7 +115,12 @@ bool CellLinks::FindHeirs(Time now, Subset::Works has_own_hosts, Subset::Works a
     const auto placed = region.cells.find(owner);
     if (placed == region.cells.end()) continue;
     const bool lost = !has_own_hosts(owner);
-    for (const std::vector<size_t>& successors : placed->second.successors) {
+    Cell& cell = placed->second;
+    while (cell.successors.size() < cell.shards.size()) {
+      const std::vector<size_t> order = region.placement.Order(cell.shards[cell.successors.size()]);
+      cell.successors.emplace_back(order.begin() + 1, order.end());
+    }
+    for (const std::vector<size_t>& successors : cell.successors) {
       // Others may have failed with it, so it goes down the order as the hosts do, but in longer steps.
       size_t depth = lost ? kSearchStep : 1;
       for (size_t place = 0; place < std::min(depth, successors.size()); ++place) {

@@ -55,7 +55,9 @@ class CellLinks {
     float hosts = 0;
     // With its region.
     bool drained = false;
-    // For each of its shards: the other matchers, by their index, in the order that its hosts would try them.
+    std::vector<uint64_t> shards{};
+    // For each of those: the other matchers, by their index, in the order that its hosts would try them. It
+    // is worked out only for a cell that this gateway feeds.
     std::vector<std::vector<size_t>> successors{};
   };
   struct Heir {
@@ -65,6 +67,7 @@ class CellLinks {
   struct Region {
     std::vector<membership::Member> matchers;
     std::vector<membership::Group> groups;
+    membership::Placement placement{{}, {}};
     std::map<std::string, Cell> cells;
     Aperture aperture;
     Subset subset;

@@ -1,7 +1,10 @@
 #include "tariff/gateway/gateway.h"
 
 #include <bit>
+#include <optional>
+#include <string_view>
 
+#include "absl/container/flat_hash_set.h"
 #include "tariff/frame/public_api.h"
 #include "tariff/gateway/calls.h"
 #include "tariff/gateway/estimators.h"
@@ -117,6 +120,7 @@ class Gateway final : public RouterRole {
   void OnRequest(Time now, LinkId link, const std::string& caller, frame::Call& asked, v1::Outcomes* report);
   void OnPing(Time now, LinkId link, const v1::RankRequest& ping, const frame::Call& timing);
   void OnGatewayList(Time now, const Peer& coordinator, const wire::GatewayList& list);
+  absl::flat_hash_set<std::string_view> AnsweringPeers(Time now) const;
   void Relink(Time now);
   void Announce(Time now);
   void SendReport(Time now);
@@ -189,6 +193,15 @@ void Gateway::OnGatewayList(Time now, const Peer& coordinator, const wire::Gatew
   Relink(now);
 }
 
+absl::flat_hash_set<std::string_view> Gateway::AnsweringPeers(Time now) const {
+  const Rhythm rhythm = Rhythm::For(snapshot()->deadline());
+  absl::flat_hash_set<std::string_view> names;
+  for (const Peer* peer : peers()) {
+    if (!peer->Doubtful(now, rhythm)) names.insert(peer->hello.name());
+  }
+  return names;
+}
+
 void Gateway::Relink(Time now) {
   warm_.Expire(now);
   if (links_.SetKeyed(warm_.any())) cells_.SetKeyed(warm_.any());
@@ -200,10 +213,11 @@ void Gateway::Relink(Time now) {
   const auto works = [this, now](const std::string& cell) { return cells(now).Works(cell); };
   const auto crowding = [this, now](const std::string& cell) { return cells(now).CrowdingOf(cell); };
   const auto owns = [this, now](const std::string& cell) { return cells(now).HasOwnHosts(cell); };
-  const auto answers = [this, now](const std::string& matcher) {
-    return std::ranges::any_of(peers(), [&](const Peer* peer) {
-      return peer->hello.name() == matcher && !peer->Doubtful(now, Rhythm::For(snapshot()->deadline()));
-    });
+  // Only a lost matcher raises the question, but then for many others.
+  std::optional<absl::flat_hash_set<std::string_view>> answering;
+  const auto answers = [&](const std::string& matcher) {
+    if (!answering) answering = AnsweringPeers(now);
+    return answering->contains(matcher);
   };
   if (!links_.Update(now, works, crowding, owns, answers)) return;
   std::vector<std::string> addresses = cells_.Adopt(snapshot(), *home_, links_.links());

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "tariff/economy/random.h"
 #include "tariff/mesh/role.h"
 
@@ -41,10 +44,16 @@ class Dialer {
   };
 
   Duration Jittered(Duration pause);
+  // Enter a target in the two indexes, and take it out. It may change only in between.
+  void Index(size_t place);
+  void Unindex(size_t place);
 
   Network& network_;
   Random random_;
   std::vector<Target> targets_;
+  // Places in `targets_`: by link, and of those that are not open, by when they are due.
+  absl::flat_hash_map<LinkId, size_t> by_link_;
+  std::set<std::pair<Time, size_t>> due_;
   Time wake_at_ = kNever;
 };
 

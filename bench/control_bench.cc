@@ -34,11 +34,11 @@ void Plan(benchmark::State& state) {
 }
 BENCHMARK(Plan)->Args({1, 20})->Args({300, 2})->Unit(benchmark::kMillisecond);
 
-// A whole plan for 150 products with 500 scorers on 30,000 hosts in 12 regions, just after the second largest
-// has grown by the first argument's factor. The second says whether rankers resume. The counters are the
-// control plane's bytes and other work.
+// A whole plan for 30,000 hosts in 12 regions, just after the second largest product has grown by the first
+// argument's factor. The second says whether rankers resume, and the third is the number of products. The
+// counters are the control plane's bytes and other work.
 void PlanPlatform(benchmark::State& state) {
-  PaperPlatform platform({.handoffs = state.range(1) != 0});
+  PaperPlatform platform({.products = static_cast<int>(state.range(2)), .handoffs = state.range(1) != 0});
   platform.Run(16);
   const PaperPlatform::Costs costs = platform.costs();
   std::chrono::duration<double, std::milli> counting{};
@@ -49,7 +49,8 @@ void PlanPlatform(benchmark::State& state) {
     for (Bid& bid : bids) bid.rate *= bid.product == 1 ? static_cast<double>(state.range(0)) : 1;
     SetMinimums(platform.snapshot(), bids, count.supply);
     counting = std::chrono::steady_clock::now() - start;
-    state.counters["evaluations"] = MakeDraft(platform.snapshot(), count, bids, 1, true).evaluations;
+    state.counters["evaluations"] =
+        MakeDraft(platform.snapshot(), count, bids, 1, true, std::launch::async).evaluations;
     state.counters["bids"] = static_cast<double>(bids.size());
     state.counters["sellers"] = static_cast<double>(count.supply.sellers.size());
   }
@@ -65,7 +66,12 @@ void PlanPlatform(benchmark::State& state) {
   state.counters["shared/s"] = each_second(costs.shared);
   state.counters["sums/s"] = each_second(costs.sums);
 }
-BENCHMARK(PlanPlatform)->ArgsProduct({{1, 4}, {0, 1}})->Iterations(3)->Unit(benchmark::kMillisecond);
+BENCHMARK(PlanPlatform)
+    ->ArgsProduct({{1, 4}, {0, 1}, {150, 500}})
+    ->Iterations(3)
+    ->MeasureProcessCPUTime()
+    ->UseRealTime()
+    ->Unit(benchmark::kMillisecond);
 
 std::vector<frame::Work> SomeWork(PaperFleet& fleet) {
   std::vector<frame::Work> requests;

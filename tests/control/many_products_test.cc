@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "control/paper_platform.h"
+#include "tariff/control/offers.h"
 #include "tariff/control/sellers.h"
 
 namespace tariff {
@@ -111,6 +112,64 @@ TEST(ManyProducts, PoolsThatShareASellerGetOnlyWhatEachHolds) {
     // The first two hold everything.
     for (const uint32_t place : RoutesOf(platform, product).pools())
       EXPECT_TRUE(place < 2 || PoolKey{pools[static_cast<int>(place)].pool()} == own) << product;
+  }
+}
+
+PaperPlatform::Size WithHandoffs(PaperPlatform::Size size) {
+  size.handoffs = true;
+  return size;
+}
+
+TEST(ManyProducts, ALargeSolutionClearsEveryPoolAndIsTheSameOnThreads) {
+  PaperPlatform platform(WithHandoffs(kWide));
+  platform.Run(8);
+  const Supply supply = platform.Count().supply;
+  const std::vector<Bid> bids = platform.Bids();
+  ASSERT_TRUE(IsLarge(bids));
+  const Equilibrium alone = Solve(platform.snapshot(), supply, bids);
+  EXPECT_EQ(Solve(platform.snapshot(), supply, bids, std::launch::async).prices, alone.prices);
+  for (size_t seller = 0; seller < supply.sellers.size(); ++seller) {
+    const double sold = alone.sold[seller] / (supply.lots[seller].live_lanes * 0.9);
+    EXPECT_LT(sold, 1.04) << seller;
+    EXPECT_TRUE(sold > 0.96 || alone.prices[seller] < alone.negligible_price) << seller;
+  }
+  for (size_t bid = 0; bid < bids.size(); ++bid)
+    ASSERT_TRUE(alone.trades[bid][bids[bid].key.entry_region()].reachable) << bid;
+}
+
+TEST(ManyProducts, TheHandoffsThatALargeSolutionLeavesOutAreWorthNextToNothing) {
+  PaperPlatform platform(WithHandoffs(kWide));
+  platform.Run(8);
+  const Supply supply = platform.Count().supply;
+  const std::vector<Bid> bids = platform.Bids();
+  std::vector<double> prices = Solve(platform.snapshot(), supply, bids).prices;
+  // What handoffs add to the surplus of every bid's best offer, and how many offers there are.
+  const auto gain_of = [&](Offers::Pairing pairing, std::span<const double> first_prices) {
+    Offers offers(platform.snapshot(), supply.sellers, bids, pairing);
+    offers.Rebuild(first_prices);
+    offers.Rebuild(prices);
+    double gain = 0;
+    for (size_t bid = 0; bid < bids.size(); ++bid) {
+      double best = -HUGE_VAL;
+      double best_alone = -HUGE_VAL;
+      for (const Offers::Offer& offer : offers.For(bid)) {
+        const double surplus = offers.Buy(offer, prices).surplus;
+        best = std::max(best, surplus);
+        if (offer.second < 0) best_alone = std::max(best_alone, surplus);
+      }
+      gain += bids[bid].rate * (best - best_alone);
+    }
+    return std::pair(gain, static_cast<double>(offers.First(bids.size())));
+  };
+  Random random(1);
+  for (int round = 0; round < 3; ++round) {
+    const std::vector<double> before = prices;
+    for (double& price : prices) price *= std::exp2(round * (random.Uniform() - 0.5));
+    const auto [all_gain, all] = gain_of(Offers::Pairing::kThorough, before);
+    const auto [kept_gain, kept] = gain_of(Offers::Pairing::kSparing, before);
+    EXPECT_GT(kept_gain, 0.99 * all_gain) << round;
+    EXPECT_LT(kept, 0.8 * all);
+    RecordProperty(absl::StrCat("kept_", round), absl::StrCat(kept_gain / all_gain));
   }
 }
 

@@ -43,6 +43,27 @@ def test_the_tightest_cap_binds_and_its_end_lifts_no_other(fleet):
     assert [it for it in reasons if it] == ["grid has ended", "grid begins"]
 
 
+def test_a_cap_counts_kilowatts_once_the_classes_state_watts(fleet) -> None:
+    assert "may save little power" in fleet.tariff("cap", "set", "heatwave", 0.7, "--region", "east").stderr
+    assert "needs `watts`" in fleet.tariff("cap", "set", "grid", 0.3, "--kw", check=False).stderr
+    watts = {"gen1": 100, "gen2": 100, "gen3": 400}
+
+    def with_watts(text: str) -> str:
+        return re.sub(r"\[classes\.(\w+)\]", lambda table: f"{table[0]}\nwatts = {watts[table[1]]}", text)
+
+    def holds(status: dict) -> bool:
+        east = region_of(status, "east")
+        allowed = sum(pool.get("allowance", 0) * watts[pool["name"]] for pool in east["classes"])
+        return east["power"]["budget_kw"] == pytest.approx(0.3) and 270 < allowed < 303
+
+    with fleet.load():
+        fleet.tariff("policy", "apply", edited_policy(fleet, with_watts), "--wait")
+        done = fleet.tariff("cap", "set", "grid", 0.3, "--kw", "--region", "east", "--wait")
+        assert "little power" not in done.stderr
+        await_status(fleet, holds, "allowances of 300 W")
+    assert "grid: 0.30 kW for east" in fleet.tariff("status").stdout
+
+
 def test_hosts_that_share_a_seed_keep_to_a_cap(fleet):
     hosts = fleet.find("host", "east")
     for host in hosts:

@@ -54,8 +54,9 @@ class WideFleet final : private Network {
     return FirstState(policy);
   }
 
-  WideFleet(const SnapshotPtr& snapshot, int region, uint32_t number)
+  WideFleet(const SnapshotPtr& snapshot, int region, uint32_t number, int in_region = kInRegion)
       : home_(region),
+        in_region_(in_region),
         gateway_(MakeGateway(
             {.region = RegionName(region), .number = number, .coordinators = {"c:1"}, .seed = number}, *this,
             &model_)) {
@@ -65,9 +66,9 @@ class WideFleet final : private Network {
     Turn();
     Offer(snapshot);
     wire::Message message;
-    for (int index = 0; index < kRegions * kInRegion; ++index) {
+    for (int index = 0; index < kRegions * in_region_; ++index) {
       auto& lists = *message.mutable_matcher_lists()->mutable_regions();
-      if (index % kInRegion == 0) lists.Add()->set_name(RegionName(index / kInRegion));
+      if (index % in_region_ == 0) lists.Add()->set_name(RegionName(index / in_region_));
       wire::MatcherLists::Matcher& listed = *lists.rbegin()->add_matchers();
       listed.set_name(MatcherName(index));
       listed.set_address(listed.name());
@@ -131,8 +132,6 @@ class WideFleet final : private Network {
 
  private:
   static constexpr LinkId kCaller{1};
-  // A link's number is its peer's, modulo this. The last peer is the coordinator.
-  static constexpr int kPeers = kRegions * kInRegion + 1;
 
   static std::string RegionName(int region) { return absl::StrCat("r", 10 + region); }
   static std::string MatcherName(int index) { return absl::StrCat("m:", 1 + index); }
@@ -153,12 +152,12 @@ class WideFleet final : private Network {
   }
 
   LinkId Dial(const std::string& address) override {
-    const int index = dialled_.emplace_back(address == "c:1" ? kPeers - 1 : std::stoi(address.substr(2)) - 1);
-    return matchers_[index].link = LinkId{++dials_ * kPeers + index};
+    const int index = dialled_.emplace_back(address == "c:1" ? peers_ - 1 : std::stoi(address.substr(2)) - 1);
+    return matchers_[index].link = LinkId{++dials_ * peers_ + index};
   }
   void Send(LinkId link, wire::Message&& message) override { SendCopy(link, message); }
   void SendCopy(LinkId link, const wire::Message& message) override {
-    Matcher& to = matchers_[static_cast<uint64_t>(link) % kPeers];
+    Matcher& to = matchers_[static_cast<uint64_t>(link) % peers_];
     if (message.has_beat()) to.period = std::max(kBeatPeriod, FromMillis(message.beat().period_ms()));
     if (message.beat().urgent()) to.beat_at = now_;
   }
@@ -168,19 +167,19 @@ class WideFleet final : private Network {
       if (outcome.answer) ++answers_;
       if (outcome.refusal) refusals_.push_back(outcome.refusal->reason);
     } else if (const auto* work = std::get_if<const frame::Work*>(&sent)) {
-      Matcher& to = matchers_[static_cast<uint64_t>(link) % kPeers];
+      Matcher& to = matchers_[static_cast<uint64_t>(link) % peers_];
       ++attempts_;
       ++to.received;
       works_.emplace_back(&to, (*work)->attempt.id);
     }
   }
   void SendState(LinkId /*link*/, const SnapshotPtr& /*snapshot*/) override {}
-  void Close(LinkId link) override { matchers_[static_cast<uint64_t>(link) % kPeers].beat_at = kNever; }
+  void Close(LinkId link) override { matchers_[static_cast<uint64_t>(link) % peers_].beat_at = kNever; }
 
   void Greet(int index) {
     Matcher& peer = matchers_[index];
     if (peer.paused) return;
-    const bool matches = index < kPeers - 1;
+    const bool matches = index < peers_ - 1;
     gateway_->OnOpen(now_, peer.link,
                      {matches ? Credential::Kind::kRouter : Credential::Kind::kCoordinator, ""});
     wire::Message message;
@@ -189,7 +188,7 @@ class WideFleet final : private Network {
     hello.set_release(kRelease);
     hello.set_kind(matches ? wire::Hello::MATCHER : wire::Hello::COORDINATOR);
     hello.set_name(MatcherName(index));
-    hello.set_region(RegionName(matches ? index / kInRegion : home_));
+    hello.set_region(RegionName(matches ? index / in_region_ : home_));
     hello.set_sent_us(Stamp(now_));
     gateway_->OnMessage(now_, peer.link, std::move(message));
     // Real beats do not come all at once.
@@ -202,7 +201,7 @@ class WideFleet final : private Network {
     peer.beat.mutable_beat()->clear_inventories();
     wire::Beat& beat = *message.mutable_beat();
     beat.set_sent_us(Stamp(now_));
-    beat.set_echo_us(Stamp(now_ - FromMillis(RoundTripMs(home_, index / kInRegion))));
+    beat.set_echo_us(Stamp(now_ - FromMillis(RoundTripMs(home_, index / in_region_))));
     beat.set_period_ms(static_cast<uint32_t>(Millis(kBeatPeriod)));
     beat.set_received(peer.received);
     gateway_->OnMessage(now_, peer.link, std::move(message));
@@ -217,9 +216,12 @@ class WideFleet final : private Network {
   }
 
   int home_;
+  int in_region_;
+  // A link's number is its peer's, modulo this. The last peer is the coordinator.
+  int peers_ = kRegions * in_region_ + 1;
   Time now_{std::chrono::seconds(10)};
   Random random_{1};
-  std::vector<Matcher> matchers_{kPeers};
+  std::vector<Matcher> matchers_ = std::vector<Matcher>(peers_);
   std::vector<int> dialled_;
   std::deque<std::pair<Matcher*, uint64_t>> works_;
   uint64_t dials_ = 0;

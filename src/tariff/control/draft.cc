@@ -208,7 +208,7 @@ void Draft::MoveTo(wire::Plan& whole) {
 }
 
 Draft MakeDraft(const Snapshot& snapshot, const Headcount& count, std::span<const Bid> bids,
-                double reluctance, bool seeks_models) {
+                double reluctance, bool seeks_models, std::launch launch) {
   Draft draft;
   wire::Plan& plan = draft.plan;
   plan.set_fleet_price(snapshot.plan().fleet_price());
@@ -223,7 +223,7 @@ Draft MakeDraft(const Snapshot& snapshot, const Headcount& count, std::span<cons
     std::ranges::transform(supply.sellers, prices.begin(),
                            [&](const Seller& s) { return PlannedPrice(snapshot, s); });
   } else {
-    const Equilibrium equilibrium = Solve(snapshot, supply, bids);
+    const Equilibrium equilibrium = Solve(snapshot, supply, bids, launch);
     draft.evaluations = equilibrium.evaluations;
     draft.allowances = equilibrium.division.allowances;
     prices = equilibrium.prices;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <span>
 #include <vector>
 
@@ -23,6 +24,6 @@ struct Draft {
 // `reluctance` multiplies what a difference must be to count. The snapshot's wanted models stand unless it
 // `seeks_models`. This reads only its arguments, so any thread may call it.
 Draft MakeDraft(const Snapshot& snapshot, const Headcount& count, std::span<const Bid> bids,
-                double reluctance, bool seeks_models);
+                double reluctance, bool seeks_models, std::launch launch = std::launch::deferred);
 
 }  // namespace tariff

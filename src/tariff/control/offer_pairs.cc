@@ -1,5 +1,6 @@
 // Offers in which one seller runs a head, and another the tail.
 #include <algorithm>
+#include <utility>
 
 #include "tariff/control/offers.h"
 #include "tariff/economy/hull.h"
@@ -9,6 +10,7 @@ namespace {
 
 // A seller offers one bid no more second sellers than this. Bids take them in turn, so each has buyers.
 constexpr size_t kMostSeconds = 2;
+constexpr double kRatioMoved = 1.1;
 
 }  // namespace
 
@@ -16,7 +18,7 @@ void Offers::AddPairs(Pair pair, std::span<const Holder> seconds) {
   const size_t own = offers_.size() - 1;
   for (size_t turn = 0; turn < seconds.size() && offers_.size() <= own + kMostSeconds; ++turn) {
     pair.second = seconds[(first_offers_.size() + pair.first.seller + turn) % seconds.size()];
-    if (pair.second.seller == pair.first.seller) continue;
+    if (pair.second.seller == pair.first.seller || (pairing_ == Pairing::kSparing && !CanPay(pair))) continue;
     Offer offer = offers_[own];
     offer.steps = offer.first_step = 0;
     offer.second = pair.second.seller;
@@ -29,8 +31,43 @@ void Offers::AddPairs(Pair pair, std::span<const Holder> seconds) {
 }
 
 void Offers::Rebuild(std::span<const double> prices) {
-  pair_steps_.clear();
-  for (const Pair& pair : pairs_) AddSteps(pair, prices);
+  const std::vector<PairStep> before = std::exchange(pair_steps_, {});
+  pair_steps_.reserve(before.size() + before.size() / 8);
+  for (Pair& pair : pairs_) {
+    const double ratio = prices[pair.second.seller] / prices[pair.first.seller];
+    if (pairing_ == Pairing::kSparing && ratio < kRatioMoved * pair.ratio &&
+        pair.ratio < kRatioMoved * ratio) {
+      Offer& offer = offers_[pair.offer];
+      const auto kept =
+          before.begin() + std::exchange(offer.first_step, static_cast<int>(pair_steps_.size()));
+      pair_steps_.insert(pair_steps_.end(), kept, kept + offer.steps);
+    } else {
+      pair.ratio = ratio;
+      AddSteps(pair, prices);
+    }
+  }
+}
+
+// If either could run the whole request, the second must have a comparative advantage in some tail. Otherwise
+// any prices at which it is the cheaper for the tail make it the cheaper for the head too. A product's bids
+// differ little in that, so the first one decides.
+bool Offers::CanPay(const Pair& pair) {
+  const Wares& first = *pair.first.wares;
+  const Wares& second = *pair.second.wares;
+  if (first.depths != second.depths) return true;
+  const auto [known, added] = paying_.try_emplace({pair.first.seller, pair.second.seller}, false);
+  if (!added) return known->second;
+  const auto first_items = ItemCosts(*pair.bid, first);
+  const auto second_items = ItemCosts(*pair.bid, second);
+  const auto slower = [&](std::span<const Stage> stages) {
+    return CostOf(stages, second_items, second.call).amount / CostOf(stages, first_items, first.call).amount;
+  };
+  const Splits& splits = pair.pipeline->splits();
+  for (const Splits::Head& head : splits.heads()) {
+    for (const Splits::Split& split : head.onward)
+      known->second |= kHandoffToll * slower(splits.tails()[split.tail].stages) < slower(head.stages);
+  }
+  return known->second;
 }
 
 // Each depth that can be split is. Whether that pays is then a smooth choice, between this offer and the
@@ -87,15 +124,22 @@ Offers::Purchase Offers::BuyPair(const Offer& offer, double first_price, double 
   for (const PairStep& step : std::span(pair_steps_).subspan(offer.first_step, offer.steps)) {
     const double charge = first_price * step.first_ms + second_price * step.second_ms;
     const double width = step.worth * 2 * kSpread;
-    const double bought = std::min((step.worth * (1 + kSpread) - charge) / width, 1.0);
-    if (bought <= 0) continue;
-    purchase.surplus += bought < 1 ? width * bought * bought / 2 : step.worth - charge;
+    const double above = step.worth * (1 + kSpread) - charge;
+    if (above <= 0) continue;
+    if (above >= width) {
+      purchase.surplus += step.worth - charge;
+      purchase.cost_ms += step.first_ms;
+      purchase.second_cost_ms += step.second_ms;
+      continue;
+    }
+    const double per_width = 1 / width;
+    const double bought = above * per_width;
+    purchase.surplus += above * bought / 2;
     purchase.cost_ms += bought * step.first_ms;
     purchase.second_cost_ms += bought * step.second_ms;
-    if (bought == 1) continue;
-    purchase.give += step.first_ms * step.first_ms / width;
-    purchase.second_give += step.second_ms * step.second_ms / width;
-    purchase.cross_give += step.first_ms * step.second_ms / width;
+    purchase.give += step.first_ms * step.first_ms * per_width;
+    purchase.second_give += step.second_ms * step.second_ms * per_width;
+    purchase.cross_give += step.first_ms * step.second_ms * per_width;
   }
   return purchase;
 }

@@ -25,7 +25,9 @@ void CostsOf(const Catalog& catalog, const Bid& bid, const Wares& wares, std::sp
   catalog.Costs(ItemCosts(bid, wares), wares.call, costs);
 }
 
-Offers::Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::span<const Bid> bids) {
+Offers::Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::span<const Bid> bids,
+               Pairing pairing)
+    : pairing_(pairing) {
   const std::span<const PipelinePtr> pipelines = snapshot.pipelines().all();
   const Distances distances(snapshot);
   // By product and region.
@@ -42,7 +44,8 @@ Offers::Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::s
     }
     ++index;
   }
-  for (const Bid& bid : bids) {
+  for (int product = 0; const Bid& bid : bids) {
+    if (std::exchange(product, bid.product) != bid.product) paying_.clear();
     first_offers_.push_back(offers_.size());
     const Pipeline& pipeline = *pipelines[bid.product];
     const int home = bid.key.entry_region();

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <span>
+#include <utility>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "tariff/control/supply_and_demand.h"
 #include "tariff/policy/snapshot.h"
 
@@ -48,7 +50,16 @@ class Offers {
     double both_ms() const { return cost_ms + second_cost_ms; }
   };
 
-  Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::span<const Bid> bids);
+  enum class Pairing {
+    kThorough,
+    // Sellers that have the same depths are paired only where a handoff can beat both alone, and a pair keeps
+    // its steps until the ratio of its prices has moved by a tenth. That halves a plan's time.
+    // Small plans have time to spare, and go without. See journal/planning-in-a-second.md.
+    kSparing,
+  };
+
+  Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::span<const Bid> bids,
+         Pairing pairing);
 
   std::span<const Offer> For(size_t bid) const {
     return std::span(offers_).subspan(first_offers_[bid], first_offers_[bid + 1] - first_offers_[bid]);
@@ -96,11 +107,14 @@ class Offers {
     Holder first;
     Holder second;
     double usable_ms = 0;
+    // The second price over the first, when its steps were chosen.
+    double ratio = 0;
   };
 
   // offer_pairs.cc
   // Follows the `pair`'s first seller's own offer.
   void AddPairs(Pair pair, std::span<const Holder> seconds);
+  bool CanPay(const Pair& pair);
   void AddSteps(const Pair& pair, std::span<const double> prices);
   Purchase BuyPair(const Offer& offer, double first_price, double second_price) const;
 
@@ -108,6 +122,9 @@ class Offers {
   void AddSteps(DepthSet depths, const Bid& bid, std::span<const Compute> costs, double longest_ms,
                 Offer& offer);
 
+  Pairing pairing_;
+  // What CanPay has found for the product at hand, by the two sellers.
+  absl::flat_hash_map<std::pair<int, int>, bool> paying_;
   std::vector<Offer> offers_;
   std::vector<size_t> first_offers_;
   std::vector<Step> steps_;

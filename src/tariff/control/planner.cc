@@ -8,6 +8,7 @@
 
 #include "tariff/budget/terms.h"
 #include "tariff/control/sellers.h"
+#include "tariff/control/solver.h"
 #include "tariff/policy/lane_weights.h"
 
 namespace tariff {
@@ -32,8 +33,6 @@ constexpr double kRecentSeconds = 4;
 constexpr double kCalmPlans = 3;
 constexpr double kInputMoved = 0.04;
 constexpr Duration kModelsGap = std::chrono::seconds(10);
-// More take over 50 ms, for which leases and operators should not wait.
-constexpr size_t kMostBidsAtOnce = 4096;
 
 std::vector<double> InputsOf(const Snapshot& snapshot, const Headcount& census, const DemandTracker& demand) {
   std::vector<double> inputs = demand.Rates();
@@ -136,10 +135,11 @@ std::optional<wire::State> Planner::Replan(Time now, const SnapshotPtr& version,
   KeepProbes(snapshot, census.supply);
   const bool seeks_models = census.supply.loads_settled && now - sought_models_at_ >= kModelsGap;
   if (seeks_models) sought_models_at_ = now;
-  if (bids.size() <= kMostBidsAtOnce)
+  if (!IsLarge(bids))
     return Conclude(now, snapshot, MakeDraft(snapshot, census, bids, Reluctance(now), seeks_models), due);
-  auto draft = [version, census, bids = std::move(bids), reluctance = Reluctance(now), seeks_models] {
-    return MakeDraft(*version, census, bids, reluctance, seeks_models);
+  auto draft = [version, census, bids = std::move(bids), reluctance = Reluctance(now), seeks_models,
+                launch = launch_] {
+    return MakeDraft(*version, census, bids, reluctance, seeks_models, launch);
   };
   drafting_ = {std::async(launch_, std::move(draft)), version, now};
   return Collect(now, snapshot, due);

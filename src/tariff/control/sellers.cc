@@ -81,18 +81,28 @@ void CountClass(const Snapshot& snapshot, const wire::CellReport& report, const 
   AddLanes(snapshot, paced ? &hosts : nullptr, lanes, add(std::nullopt, 1).unknown);
 }
 
-void AddPool(Time now, const Snapshot& snapshot, const PoolBook& pools, const Tally& tally, Seller& seller) {
+// By pool and product. Most pools are in many regions, and to match their scorers' names is slow.
+using HeldScorers = std::map<PoolKey, std::vector<ScorerSet>>;
+
+void AddPool(Time now, const Snapshot& snapshot, const PoolBook& pools, const Tally& tally,
+             HeldScorers& known, Seller& seller) {
   const double lanes = tally.hosts * snapshot.policy().classes(seller.hardware).lanes();
   seller.live_lanes += lanes;
   for (const Wares& wares : tally.unknown.wares) AddWares(wares, seller);
   if (!tally.key) return;
   seller.pools.push_back(
       {.key = *tally.key, .hosts = tally.hosts, .resumes = pools.Find(*tally.key)->resumes()});
-  const Inventory& inventory = pools.Find(*tally.key)->inventory;
+  std::vector<ScorerSet>& by_product = known[*tally.key];
+  if (by_product.empty()) {
+    const Inventory& inventory = pools.Find(*tally.key)->inventory;
+    for (const PipelinePtr& pipeline : snapshot.pipelines().all())
+      by_product.push_back(inventory.Of(pipeline->catalog()));
+  }
   const std::string& region = snapshot.policy().regions(seller.region).name();
   for (int product = 0; product < std::ssize(snapshot.pipelines().all()); ++product) {
+    const ScorerSet held = by_product[product];
+    if (held == 0) continue;
     const Pipeline& pipeline = *snapshot.pipelines().all()[product];
-    const ScorerSet held = inventory.Of(pipeline.catalog());
     const ScorerSet resumable = pools.Find(*tally.key)->resumes() ? held : 0;
     const DepthSet depths = pipeline.catalog().DepthsWith(held);
     if (!Has(depths, kBaseline) && resumable == 0) continue;
@@ -166,6 +176,7 @@ void CountSellers(Time now, const Snapshot& snapshot, std::span<const wire::Cell
     for (const wire::CellReport::Pool& hosts : report->pools())
       CountClass(snapshot, *report, hosts, pools, regions[*region]);
   }
+  HeldScorers held;
   const size_t most = std::min(kMostSellersInRegion, kMostSellers / regions.size());
   for (int region = 0; region < policy.regions_size(); ++region) {
     for (const std::vector<const Tally*>& group : Grouped(regions[region], most, policy.classes_size())) {
@@ -176,7 +187,7 @@ void CountSellers(Time now, const Snapshot& snapshot, std::span<const wire::Cell
       Seller& seller = supply.sellers.emplace_back(Seller{region, hardware, 0, floor.amount});
       seller.weight = LaneWeight(policy, hardware);
       for (const Tally* tally : group) {
-        AddPool(now, snapshot, pools, *tally, seller);
+        AddPool(now, snapshot, pools, *tally, held, seller);
         lot.shared_lanes += tally->shared_lanes;
         lot.feeders = std::max(lot.feeders, tally->feeders);
       }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <span>
 #include <vector>
 
@@ -35,9 +36,14 @@ struct Equilibrium {
   std::vector<double> capacities;
 };
 
+// Such a solution takes over 50 ms, for which leases and operators should not wait. It also considers fewer
+// handoffs.
+inline bool IsLarge(std::span<const Bid> bids) { return bids.size() > 4096; }
+
 // Minimises the dual of the fleet's linear programme by Newton's method. The dual is smoothed in a way that
 // prefers home, and the routes and allowances of `snapshot`. If even the baselines do not fit, they overload
-// the regions within their reach evenly. Deterministic.
-Equilibrium Solve(const Snapshot& snapshot, Supply supply, std::span<const Bid> bids);
+// the regions within their reach evenly. Deterministic, whether or not `launch` lets a large one use threads.
+Equilibrium Solve(const Snapshot& snapshot, Supply supply, std::span<const Bid> bids,
+                  std::launch launch = std::launch::deferred);
 
 }  // namespace tariff

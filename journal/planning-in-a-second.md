@@ -1,0 +1,62 @@
+# Planning for many products, and linking to many matchers
+
+A plan of 150 products with handoffs took 15 s, and a simulated fleet of 3,000 matchers did not start ([full-fleets.md](full-fleets.md)). The aims were a plan in 1 s at 500 products, and nothing quadratic on a router.
+**The plan misses its aim.** It takes 1.2 to 1.9 s at 150 products, and about 3 s at 500.
+
+All figures are from `tariff-bench`, built with clang, on 32 cores at a load of 40 to 50. Threads often waited for a core there, so processor time is the steadier figure. Each is the mean of three plans in one run.
+
+## The planner
+
+`PlanPlatform/4/1/150` has 32,000 bids and 919 sellers. A bid had up to 36 offers, of which two thirds were handoffs. Half of a plan went on the curvature, which took every pair of a bid's offers. Each row adds to the one before.
+
+| | processor time | elapsed | evaluations |
+| --- | --- | --- | --- |
+| before | 11.7 s | 11.7 s | 41 |
+| The curvature's square is taken over a bid's 12 sellers, and the bids are dealt out to four threads. | 6.5 s | 3.4 s | 41 |
+| Sellers with the same depths are paired only if the second has a comparative advantage in some tail. A pair keeps its steps while its prices' ratio moves by under a tenth. | 3.0 s | 1.2 s | 28 |
+| Each pool's scorers are matched to the products once, and not once in each region. | 3.0 s | 1.9 s | 28 |
+
+The last row's elapsed time is from a busier minute. That change is for the count of supply, which runs on the coordinator's own thread. At 500 products the count took 376 and 403 ms before it, and 275 to 399 ms after, so its gain is within the noise.
+One division in place of four for each step of a handoff gave 2.98 s against 3.12, which is too. The second and third rows include it.
+
+Threads save no processor time. Without handoffs a plan took 0.92 s before and 1.05 s after, and 1.08 and 0.75 s elapsed. Each thread has a dense matrix of its own to scan and clear.
+There are four parts on any machine, so a solution is the same with or without threads.
+
+The pairs that are left out lose nothing that we could measure. At the equilibrium's prices, and at prices up to twice or half of those, the rest have over 99.99% of what handoffs add to the best offers' surplus.
+We expected only fewer offers, but Newton's method also took a third fewer steps.
+
+Solutions of up to 4,096 bids keep all pairs and one thread. They take milliseconds, and their simulated runs stay the same. Their sums for handoffs now round differently in the last bit, which changed neither of two runs that were compared.
+
+### 500 products
+
+The limits were 256 products and 8,192 depths. They are now 1,024 and 32,768, and nothing else stood in the way.
+
+| handoffs | products | bids | processor time | elapsed | plan | reports a second |
+| --- | --- | --- | --- | --- | --- | --- |
+| no | 150 | 32,000 | 1.0 to 1.2 s | 0.7 to 1.3 s | 92 KB | 40 MB |
+| yes | 150 | 32,000 | 2.6 to 3.1 s | 1.2 to 1.9 s | 89 KB | 41 MB |
+| no | 500 | 89,000 | 2.1 to 2.2 s | 1.7 to 1.8 s | 218 KB | 59 MB |
+| yes | 500 | 89,000 | 5.2 to 6.1 s | 2.9 to 5.2 s | 216 KB | 61 MB |
+
+The profile is now flat. Half is the evaluations, and no function has over an eighth. Tuning that cannot give a factor of five.
+The lever is the number of bids: a small product still has about 14 segments in each region. Segments that widen as a product shrinks were not tried, since they change the routes that gateways follow.
+Nor was solving again only the products whose demand has moved. While plans follow each other without a gap, the planner now uses two to three cores.
+
+## Links
+
+A gateway of a fleet with products links to every matcher. `Links*` plays 300 and 3,000 of them to one real gateway. Times are processor time.
+
+| | 300, before | after | 3,000, before | after |
+| --- | --- | --- | --- | --- |
+| its first two seconds | 14 ms | 11 ms | 205 ms | 95 ms |
+| each new plan | 1.3 ms | 0.73 ms | 66 ms | 5.0 ms |
+| a second beside a lost region | 2.2 ms | 1.7 ms | 120 ms | 25 ms |
+
+- `Dialer::Want` compared every address with every other, for each plan. Opening, closing and waking each scanned all targets. It now keeps them by link and by when they are due.
+- `Gateway::Relink` scanned all peers for each matcher that might inherit a lost one's hosts. It now gathers their names once.
+- `CellLinks::PlaceMatchers` sorted all matchers for each shard. It now does so only for the shards of the few matchers that the gateway feeds.
+
+The three were not measured apart. Links are dialled in the same order as before, so simulated runs are the same.
+
+Two things still grow faster than the fleet. Rendezvous hashing scores each of a region's shards against each of its matchers whenever that region's list changes, which is 39,000 hashes for 250 matchers and 2,500 hosts.
+Another placement would move every host in an upgrade. And with products, each gateway still links to every matcher. The simulated fleet of 3,000 matchers was not run again.

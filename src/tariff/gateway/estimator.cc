@@ -152,11 +152,13 @@ absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, frame::Work& w
 }
 
 absl::Status Estimator::AskModel(frame::Request& request) {
+  // One for all products, since it keeps the memory of its largest payload.
+  thread_local v1::RankRequest asked;
   const std::string_view payload = request.payload;
   if (!reads_payload_) request.payload = {};
-  frame::Refill(request, asked_);
+  frame::Refill(request, asked);
   request.payload = payload;
-  return Guarded([&] { return model_->Estimate(asked_, quality_, item_costs()); });
+  return Guarded([&] { return model_->Estimate(asked, quality_, item_costs()); });
 }
 
 [[gnu::noinline]] bool Estimator::WriteGaps(bool from_caller, float* gain) const {

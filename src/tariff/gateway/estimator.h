@@ -111,8 +111,7 @@ class Estimator {
   bool reads_payload_ = true;
   SnapshotPtr snapshot_;
   PipelinePtr pipeline_;
-  // The request in hand, as the model takes it, and its caller's estimate.
-  v1::RankRequest asked_;
+  // The last that a caller sent.
   v1::Estimate estimate_;
   std::vector<float> quality_;
   ByScorer item_cost_us_{};

@@ -1,7 +1,5 @@
 #include "tariff/matcher/best_depth.h"
 
-#include <cstring>
-
 #include "tariff/economy/floats.h"
 
 // AVX2 needs no copies and has a select, which saves a third. It fuses nothing, so every result is the same.
@@ -34,11 +32,7 @@ void DepthFigures::SetWorths(const frame::Bid& bid) {
   const float value = bid.value;
   simd::Store(simd::Splat(kNoSurplus), &worth[(depths - 1) / kWidth * kWidth]);
   int depth = 0;
-  for (; depth + kWidth <= depths; depth += kWidth) {
-    Floats gains;
-    std::memcpy(&gains, gain + depth, sizeof gains);
-    simd::Store(value * gains, &worth[depth]);
-  }
+  for (; depth + kWidth <= depths; depth += kWidth) simd::Store(value * Load(gain + depth), &worth[depth]);
   for (; depth < depths; ++depth) worth[depth] = {value * gain[depth]};
   worth[kBaseline] = {};
 }

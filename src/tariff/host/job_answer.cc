@@ -38,6 +38,7 @@ absl::Status Job::ConcludeAt(int depth, ConclusionPtr& conclusion) const {
   }
   ConclusionPtr made;
   absl::Status status = Contain([&] {
+    // NOLINTNEXTLINE(modernize-make-unique): this way the ranker builds its answer in place
     made.reset(new Conclusion{{}, ranking_->Conclude(catalog().depths()[depth])});
   });
   if (status.ok()) status = Trim(made->ranked, answer_items_);

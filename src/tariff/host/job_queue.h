@@ -48,6 +48,8 @@ class JobQueue {
 
   size_t size() const { return all_.size(); }
   bool empty() const { return all_.empty(); }
+  // Whether even the sums over a few jobs are kept up as they change, for a host that asks for them often.
+  void UseRunningSums(bool always) { always_running_ = always; }
   // What all jobs have left, of their baselines or in all, on top of `other` work.
   Compute BaselineLeft(Compute other = {}) const {
     return Sum<&Job::BaselineLeft>(other, tally_.baseline_left);
@@ -60,7 +62,8 @@ class JobQueue {
 
   template <Compute (Job::*kPart)() const>
   Compute Sum(Compute other, double running) const {
-    if (all_.size() > kFewJobs) return other + Compute{static_cast<float>(std::max(running, 0.0))};
+    if (always_running_ || all_.size() > kFewJobs)
+      return other + Compute{static_cast<float>(std::max(running, 0.0))};
     for (const Job* job : all_) other += (job->*kPart)();
     return other;
   }
@@ -76,6 +79,7 @@ class JobQueue {
   // When they are in order, the earliest deadline comes last.
   std::vector<Job*> progressed_;
   bool progressed_in_order_ = true;
+  bool always_running_ = false;
   uint64_t added_ = 0;
 };
 

@@ -14,6 +14,8 @@ constexpr float kComingBaselines = 0.1F;
 constexpr float kTightBaselines = 2;
 // Solving takes a pass over the queue, and one call changes little in a long one. So a solution stands for a
 // while: this long for each job, and at most this part of the deadline, or the second if a new job upsets it.
+// A busy host holds few jobs, but each for so short a time that they would otherwise all be solved for many
+// times. Its solutions stand for those parts of the shortest deadline at least.
 constexpr Duration kStandsForEachJob{50};
 constexpr int kSolutionsADeadline = 10;
 constexpr int kMostSolutionsADeadline = 50;
@@ -92,7 +94,7 @@ void Scheduler::Advance(Time now) {
 void Scheduler::Decide(Time now) {
   unplanned_at_ = kNever;
   if (hung_ || (!jobs_.empty() && jobs_.all().front()->due() <= now)) Expire(now);
-  if (now >= stands_until_ || jobs_.size() <= kLongQueue) Solve(now);
+  if (now >= stands_until_ || SolvesOnEachEvent()) Solve(now);
   const auto on_failure = [&](const Job& job, ScorerKey scorer, const absl::Status& error) {
     if (job.has_baseline()) failing_.OnBatch(now, scorer, job.kind(), job.origin().id, true);
     OnRankerError(now, error);
@@ -179,8 +181,13 @@ void Scheduler::SolveKnapsack(Time now, Compute committed, const Knapsack::Terms
 }
 
 void Scheduler::Solve(Time now) {
-  solved_at_ = now;
-  stands_until_ = now + std::min(kStandsForEachJob * std::ssize(jobs_), deadline_ / kSolutionsADeadline);
+  const auto stands = [&](int solutions_a_deadline) {
+    const Duration by_jobs =
+        std::min(kStandsForEachJob * std::ssize(jobs_), deadline_ / solutions_a_deadline);
+    return now + std::max(by_jobs, busy_ ? shortest_ / solutions_a_deadline : Duration::zero());
+  };
+  stands_until_ = stands(kSolutionsADeadline);
+  upset_from_ = stands(kMostSolutionsADeadline);
   unsolved_ = false;
   outlook_ = OutlookAt(now);
   const Compute committed = jobs_.BaselineLeft(lanes_.Committed(now));
@@ -199,8 +206,7 @@ void Scheduler::Solve(Time now) {
 }
 
 void Scheduler::Extend(Time now, Job& job) {
-  const Time soonest = solved_at_ + deadline_ / kMostSolutionsADeadline;
-  if (jobs_.size() > kLongQueue && std::max(now, soonest) < stands_until_ && !unsolved_ &&
+  if (!SolvesOnEachEvent() && std::max(now, upset_from_) < stands_until_ && !unsolved_ &&
       now >= tight_until_) {
     const Compute committed = jobs_.BaselineLeft(lanes_.Committed(now));
     const Compute room = RoomFor(now, job, committed);
@@ -211,7 +217,7 @@ void Scheduler::Extend(Time now, Job& job) {
     }
   }
   unsolved_ = true;
-  stands_until_ = std::min(stands_until_, soonest);
+  stands_until_ = std::min(stands_until_, upset_from_);
 }
 
 void Scheduler::Retire(Time now) {

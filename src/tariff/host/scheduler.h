@@ -89,7 +89,7 @@ class Scheduler {
   Pace& pace(const Pipeline& pipeline) { return paces_.For(pipeline.product()); }
 
  private:
-  // Up to this many jobs, it solves and plans on every event.
+  // Up to this many jobs, a host that is not busy solves and plans on every event.
   static constexpr size_t kLongQueue = 16;
   // Plans leave this much before a deadline, for wake-ups and for costs that are not yet measured.
   static constexpr float kSlackMs = 0.5F;
@@ -113,6 +113,7 @@ class Scheduler {
   };
 
   static Pace::ShortLists ShortListsOn(const Lanes& lanes);
+  bool SolvesOnEachEvent() const { return !busy_ && jobs_.size() <= kLongQueue; }
   const Pace& PaceOf(const Job& job) { return paces_.Of(job.costs().key(0)); }
 
   // admission.cc
@@ -214,9 +215,10 @@ class Scheduler {
   Time tight_until_ = kLongAgo;
   // As of the last solution.
   Outlook outlook_;
-  Time solved_at_ = kLongAgo;
-  // A long queue's solution stands until then, though a job may be `unsolved_`.
+  // A busy host's solution, or a long queue's, stands until the first of these. A job that it leaves
+  // `unsolved_` brings that forward to the second.
   Time stands_until_ = kLongAgo;
+  Time upset_from_ = kLongAgo;
   bool unsolved_ = false;
   // When a request came that a shared call may take. It waits for the others that were read with it.
   Time unplanned_at_ = kNever;

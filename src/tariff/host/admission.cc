@@ -151,7 +151,8 @@ void Scheduler::Admit(Time now, JobPtr owned, bool may_bounce, bool trial) {
     }
     if (!job.resumed()) NoteBaseline(now, load, job.BaselineLeft());
     Extend(now, job);
-    if (lanes_.batch_items() > 0 && jobs_.size() > kLongQueue && lanes_.AnyIdle()) {
+    // The requests of one read share a call, or a decision on which calls must make way for them.
+    if (lanes_.AnyIdle() ? lanes_.batch_items() > 0 && jobs_.size() > kLongQueue : busy_) {
       unplanned_at_ = now;
     } else {
       Decide(now);

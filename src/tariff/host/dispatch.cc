@@ -154,7 +154,7 @@ Time StartCalls(Time now, const Workload& work, DeepCalls& deep_calls) {
   Time ready = now;
   work.jobs.Update();
   // Starting baselines makes no call yield.
-  const bool preempts = lanes.AnyYields();
+  const bool preempts = work.preempts && lanes.AnyYields();
   for (Job* job : work.jobs.baselines()) {
     if (job->one_call() && lanes.AnyIdle() &&
         deep_calls.Take(now, *job, lanes.Duty(now), [&] { return TryRun(now, work, *job); }))

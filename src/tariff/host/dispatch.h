@@ -17,6 +17,8 @@ struct Workload {
   Duration shortest{};
   // Hears of a ranking that failed to open a stage.
   absl::FunctionRef<void(const Job& job, ScorerKey scorer, const absl::Status& status)> on_failure;
+  // Whether baselines that find no lane may interrupt optional work.
+  bool preempts = true;
 
   // Whether the job's ready items can be taken. If not, its work has ended.
   bool Open(Job& job) const;

@@ -79,7 +79,8 @@ void Scheduler::OnCallDone(Time now, int lane, const CallResult& result) {
   if (std::exchange(hung_, false)) send_at_ = revived_at_ = now;
   Account(now, *call, result);
   lanes_.Release(lane);
-  Decide(now);
+  // On a busy host the next request is soon here, and looks again.
+  Decide(now, /*preempts=*/!busy_ || unplanned_at_ != kNever || now >= retry_at_);
 }
 
 void Scheduler::Advance(Time now) {
@@ -91,7 +92,7 @@ void Scheduler::Advance(Time now) {
   if (!plans || now >= send_at_) Send(now);
 }
 
-void Scheduler::Decide(Time now) {
+void Scheduler::Decide(Time now, bool preempts) {
   unplanned_at_ = kNever;
   if (hung_ || (!jobs_.empty() && jobs_.all().front()->due() <= now)) Expire(now);
   if (now >= stands_until_ || SolvesOnEachEvent()) Solve(now);
@@ -99,8 +100,13 @@ void Scheduler::Decide(Time now) {
     if (job.has_baseline()) failing_.OnBatch(now, scorer, job.kind(), job.origin().id, true);
     OnRankerError(now, error);
   };
-  const Workload work{lanes_, paces_, jobs_, deadline_, shortest_, on_failure};
-  retry_at_ = lanes_.batch_items() > 0 ? StartSharedCalls(now, work) : StartCalls(now, work);
+  const Workload work{lanes_, paces_, jobs_, deadline_, shortest_, on_failure, preempts};
+  if (lanes_.batch_items() > 0) {
+    retry_at_ = StartSharedCalls(now, work);
+  } else {
+    const Time again = StartCalls(now, work);
+    retry_at_ = preempts ? again : std::min(again, retry_at_);
+  }
   if (jobs_.AnyProgressed()) Retire(now);
 }
 

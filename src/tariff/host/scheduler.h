@@ -158,7 +158,8 @@ class Scheduler {
   void Settle(Time now, Job& job);
 
   void OnRankerError(Time now, const absl::Status& error);
-  void Decide(Time now);
+  // Unless it `preempts`, what it last decided about interrupting calls stands.
+  void Decide(Time now, bool preempts = true);
   void Expire(Time now);
   // The part of the backlog that is no job's: what is owed to the pacer, and what a busy ranker has besides.
   Compute Owed(Time now) const;
@@ -220,7 +221,7 @@ class Scheduler {
   Time stands_until_ = kLongAgo;
   Time upset_from_ = kLongAgo;
   bool unsolved_ = false;
-  // When a request came that a shared call may take. It waits for the others that were read with it.
+  // When a request came that is to be planned for together with the others that were read with it.
   Time unplanned_at_ = kNever;
   Time retry_at_ = kNever;
   Time send_at_ = kNever;

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kCounted = kWindow + kWindow / 1000;
 // Runs that have left the window lower SureRoom by this much at most.
 constexpr Duration kTidyEvery = FromMillis(2);
+// Walking over so few runs is quicker than a bisection.
+constexpr size_t kShortWalk = 2;
 // The deepest debt, as milliseconds of allowance.
 constexpr double kDebtMs = 40;
 // On a small allowance one baseline is more than that, and must not be forgiven.
@@ -158,6 +160,18 @@ Time WindowMeter::AccruesUntil(Time end, double accrued, double least) const {
   return kNever;
 }
 
+template <class Predicate>
+Time WindowMeter::SkipTo(Time now, double limit, Predicate may_skip) {
+  Forget(now);
+  if (steps_.size() > 1 || now < sure_from_ || overlap_until_ >= now - kCounted) return kLongAgo;
+  const auto skips = [&](const Run& run) {
+    const double inside = spare_ + Micros(runs_.back().total - run.total);
+    return may_skip(Corner{Micros(run.end + kCounted - now), limit * least_accrued_ - inside});
+  };
+  if (runs_.size() <= kShortWalk || !skips(runs_[kShortWalk])) return kLongAgo;
+  return std::prev(std::partition_point(runs_.begin() + kShortWalk, runs_.end(), skips))->end + kCounted;
+}
+
 template <class Visit>
 void WindowMeter::Walk(Time now, double limit, Visit visit, Time skip_to) {
   Forget(now);
@@ -193,7 +207,10 @@ Duration WindowMeter::FindLongest(Time now, double limit, Duration at_most) {
   double longest = std::min(Micros(at_most), limit * allowance() * Micros(kWindow));
   if (pace() < 1) longest = std::min(longest, LeadLeft(now) / (1 - pace()));
   // Only a window that the run could fill before it ends is in the way.
-  Walk(now, limit, [&](const Corner& last, const Corner& corner) {
+  const Time skip_to = SkipTo(now, limit, [&](const Corner& corner) {
+    return corner.after + 1 < corner.room && corner.room + 1 < longest;
+  });
+  const auto visit = [&](const Corner& last, const Corner& corner) {
     const double spare_before = last.room - last.after;
     const double spare = corner.room - corner.after;
     if (spare < 0) longest = std::min(longest, corner.room);
@@ -201,7 +218,8 @@ Duration WindowMeter::FindLongest(Time now, double limit, Duration at_most) {
       longest = std::min(longest, std::lerp(last.after, corner.after, spare_before / (spare_before - spare)));
     }
     return longest;
-  });
+  };
+  Walk(now, limit, visit, skip_to);
   return RoundDown(longest);
 }
 
@@ -210,21 +228,15 @@ Time WindowMeter::FindWhenFits(Time now, double limit, Duration length) {
   const double lead = needed * std::max(0.0, 1 - pace());
   if (length > LongestRun(allowance(), limit)) return kNever;
   Time fits = std::max(now, paid_at_ - kLongestLead + RoundUp(lead / pace()));
-  Walk(now, limit, [&](const Corner& last, const Corner& corner) {
+  const auto visit = [&](const Corner& last, const Corner& corner) {
     if (last.room < needed && corner.room >= needed) {
       const double part = (needed - last.room) / (corner.room - last.room);
       fits = std::max(fits, now + RoundUp(std::lerp(last.after, corner.after, part)));
     }
     return needed;
-  });
+  };
+  Walk(now, limit, visit, SkipTo(now, limit, [&](const Corner& corner) { return corner.room + 1 < needed; }));
   return fits;
-}
-
-Time WindowMeter::LastSteadyCorner(Time now, Time end) const {
-  const bool steady = steps_.size() == 1 && now >= sure_from_ && overlap_until_ < now - kCounted;
-  if (!steady) return kLongAgo;
-  const auto run = std::ranges::upper_bound(runs_, end - kCounted, {}, &Run::end);
-  return run == runs_.begin() ? kLongAgo : std::prev(run)->end + kCounted;
 }
 
 Duration WindowMeter::Available(Time now, double limit, Duration span) {
@@ -235,8 +247,8 @@ Duration WindowMeter::Available(Time now, double limit, Duration span) {
   const auto in = [&](double us) { return std::min(us, pace() * (us + Micros(kLongestLead))); };
   double most = std::min(rest, limit * allowance() * Micros(kWindow));
   // Where the clock bounds the remainder, no window that ends within the span is tighter than the last.
-  Forget(now);
-  const Time skip_to = in(rest) == rest ? LastSteadyCorner(now, now + RoundDown(rest)) : kLongAgo;
+  const Time skip_to =
+      SkipTo(now, limit, [&](const Corner& corner) { return corner.after <= rest && in(rest) == rest; });
   // Each window bounds what is spent until it ends, and the clock or the pace bounds the remainder.
   const auto visit = [&](const Corner& last, const Corner& corner) {
     if (last.after < rest && rest < corner.after) {

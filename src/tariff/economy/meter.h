@@ -116,9 +116,11 @@ class WindowMeter {
   // room that is enough for it, and corners that are sure to have as much are skipped, as are those between
   // the first and `skip_to`.
   template <class Visit>
-  void Walk(Time now, double limit, Visit visit, Time skip_to = kLongAgo);
-  // The last corner up to `end`, if room grows no faster than the clock runs until then.
-  Time LastSteadyCorner(Time now, Time end) const;
+  void Walk(Time now, double limit, Visit visit, Time skip_to);
+  // Under a steady allowance room only grows, and no faster than the clock runs. This then finds by bisection
+  // a late corner of those, all at the start, that `may_skip`.
+  template <class Predicate>
+  Time SkipTo(Time now, double limit, Predicate may_skip);
   double pace() const { return kWindowLimit * allowance(); }
   // In microseconds of lane time: how much further the lane may run ahead of its pace.
   double LeadLeft(Time now) const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <limits>
+#include <utility>
 
 #include "tariff/economy/congestion.h"
 
@@ -15,6 +16,17 @@ using Fate = Ledger::Step::Fate;
 constexpr float kPriceDrift = 1.05F;
 
 size_t StepOf(uint64_t bid) { return ~static_cast<uint32_t>(bid); }
+
+// Puts `bid` in the place of a heap's greatest.
+void ReplaceTop(std::span<uint64_t> heap, uint64_t bid) {
+  size_t hole = 0;
+  for (size_t child = 1; child < heap.size(); child = 2 * hole + 1) {
+    if (child + 1 < heap.size()) child += heap[child + 1] > heap[child] ? 1 : 0;
+    if (heap[child] < bid) break;
+    heap[std::exchange(hole, child)] = heap[child];
+  }
+  heap[hole] = bid;
+}
 
 }  // namespace
 
@@ -36,8 +48,8 @@ Knapsack::Bid Knapsack::BidOf(size_t step) const {
 }
 
 void Knapsack::Add(std::span<const Step> steps, Compute room, bool fixed) {
-  for (const Step& step : steps)
-    steps_.push_back({static_cast<int>(rooms_.size()), step.worth, step.cost, Fate::kKept});
+  const auto job = static_cast<int>(rooms_.size());
+  for (const Step& step : steps) steps_.push_back({job, step.worth, step.cost, Fate::kKept});
   if (!steps.empty()) bids_.push_back(BidOf(steps_.size() - steps.size()));
   rooms_.push_back(std::max(room, Compute{}));
   fixed_.push_back(fixed);
@@ -50,7 +62,7 @@ void Knapsack::Join(size_t node) {
                    std::min(first.least_left, second.least_left - first.bought)};
 }
 
-bool Knapsack::Fits(const Ledger::Step& step) {
+inline bool Knapsack::Fits(const Ledger::Step& step) {
   if (!tight_ && ranges_[1].bought + step.cost.amount < least_room_) return true;
   for (size_t node = ranges_.size() / 2 - 1; !tight_ && node > 0; --node) Join(node);
   tight_ = true;
@@ -70,7 +82,7 @@ bool Knapsack::Fits(const Ledger::Step& step) {
   return step.cost.amount <= from_job.least_left - before;
 }
 
-Compute Knapsack::Buy(const Ledger::Step& step) {
+inline Compute Knapsack::Buy(const Ledger::Step& step) {
   bought_ += step.cost;
   size_t node = ranges_.size() / 2 + step.job;
   ranges_[node].bought += step.cost.amount;
@@ -122,8 +134,13 @@ void Knapsack::Solve(const Terms& terms) {
       std::ranges::make_heap(bids_);
       continue;
     }
-    std::ranges::pop_heap(bids_);
-    bids_.pop_back();
+    if (fits && index + 1 < steps_.size() && steps_[index + 1].job == step.job) {
+      ReplaceTop(bids_, BidOf(index + 1));
+    } else {
+      const Bid last = bids_.back();
+      bids_.pop_back();
+      if (!bids_.empty()) ReplaceTop(bids_, last);
+    }
     if (!fits) {
       Cut(index, Fate::kNoRoom);
       continue;
@@ -134,10 +151,6 @@ void Knapsack::Solve(const Terms& terms) {
     if (!fixed_[step.job]) {
       cleared_ = std::min(price, highest);
       choice.standing = {choice.standing ? choice.standing->best : yield, yield, left};
-    }
-    if (index + 1 < steps_.size() && steps_[index + 1].job == step.job) {
-      bids_.push_back(BidOf(index + 1));
-      std::ranges::push_heap(bids_);
     }
   }
   margin_ = terms.PriceAt(bought_);

@@ -18,7 +18,9 @@ void Progress::SplitAt(int position) {
 inline Compute Progress::Plus(Compute before, int scorer, int items, const Costs& costs) const {
   if (items <= 0) return before;
   before += costs.call[scorer] + costs.item[scorer] * static_cast<float>(items);
-  return costs.batch_items > 0 && !listwise_[scorer] ? before + costs.FullCalls(scorer, items) : before;
+  return costs.batch_items > 0 && items > costs.batch_items && !listwise_[scorer]
+             ? before + costs.FullCalls(scorer, items)
+             : before;
 }
 
 inline Compute Progress::SplitCalls(Stage first, const Costs& costs) const {
@@ -73,13 +75,13 @@ void Progress::RemainingOfAll(const Catalog& catalog, const Costs& costs, DepthC
     }
     remaining[number] = Plus(before, stage.scorer, items, costs).amount;
   }
-  for (; costs.batch_items > 0 && node != end; ++node)
-    remaining[node->number] =
-        Plus({remaining[node->parent]}, node->stage.scorer, node->stage.items, costs).amount;
+  const int most_in_a_call = costs.batch_items > 0 ? costs.batch_items : std::numeric_limits<int>::max();
   for (; node != end; ++node) {
     const auto [scorer, items] = node->stage;
-    remaining[node->number] = remaining[node->parent] +
-                              (costs.call[scorer] + costs.item[scorer] * static_cast<float>(items)).amount;
+    const Compute before{remaining[node->parent]};
+    const Compute in_one_call = costs.call[scorer] + costs.item[scorer] * static_cast<float>(items);
+    remaining[node->number] =
+        (items <= most_in_a_call ? before + in_one_call : Plus(before, scorer, items, costs)).amount;
   }
   for (; passed != 0; passed &= passed - 1) remaining[std::countr_zero(passed)] = 0;
 }

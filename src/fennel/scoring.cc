@@ -194,6 +194,7 @@ struct Kernels {
   void (*select)(std::span<const Key> keys, std::span<Key> best);
 };
 
+// NOLINTBEGIN(bugprone-macro-parentheses): attributes cannot be put in them.
 #define FENNEL_KERNELS(name, attributes, Vector, keep_above)                                            \
   attributes void name##From(Terms terms, int scorer, int32_t sigma, int first, Key* keys, int count) { \
     ScoreFrom(terms, scorer, sigma, first, keys, count);                                                \
@@ -205,6 +206,7 @@ struct Kernels {
     Select<Vector, keep_above>(keys, best);                                                             \
   }                                                                                                     \
   constexpr Kernels k##name { name##From, name##Again, name##Select }
+// NOLINTEND(bugprone-macro-parentheses)
 
 FENNEL_KERNELS(Plain, , Keys4, KeepAbove);
 

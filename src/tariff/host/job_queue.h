@@ -29,7 +29,7 @@ class JobQueue {
   ~JobQueue();
 
   // The queue owns a job from Add to Remove. Both update the lists.
-  void Add(JobPtr job);
+  void Add(JobPtr owned);
   [[nodiscard]] JobPtr Remove(Job& job);
   void Update() {
     if (tally_.changed != nullptr) ListChanged();

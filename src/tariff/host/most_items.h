@@ -12,10 +12,10 @@ namespace tariff {
 // depth meanwhile. A Ranking that makes room for this many in Open never has to grow while lanes score.
 inline int MostItems(const Catalog& catalog, const Depth& depth, int stage) {
   int most = depth.stages[stage].items;
-  for (const Depth& other : catalog.depths()) {
-    if (std::ssize(other.stages) > stage && other.stages[stage].scorer == depth.stages[stage].scorer) {
-      most = std::max(most, other.stages[stage].items);
-    }
+  for (const StageNode& other : catalog.stage_tree()) {
+    if (other.place > stage) break;
+    if (other.place == stage && other.stage.scorer == depth.stages[stage].scorer)
+      most = std::max(most, other.stage.items);
   }
   return most;
 }

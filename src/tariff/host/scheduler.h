@@ -58,7 +58,7 @@ class Scheduler {
   }
   // With `may_bounce`, a baseline that the hard limit would hold up is handed back for another host.
   // A `trial` is a probe of the baseline, which is begun though its own forecast says that it would be late.
-  void Admit(Time now, JobPtr job, bool may_bounce, bool trial);
+  void Admit(Time now, JobPtr owned, bool may_bounce, bool trial);
   // Starts the next calls. It leaves the listener alone: what there is to send brings NextWake forward.
   void OnCallDone(Time now, int lane, const CallResult& result);
   // The ranker has turned a call away.

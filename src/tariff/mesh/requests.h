@@ -9,7 +9,6 @@
 #include "tariff/economy/random.h"
 #include "tariff/mesh/pooled.h"
 #include "tariff/mesh/role.h"
-#include "tariff/mesh/spares.h"
 
 namespace tariff {
 
@@ -40,7 +39,7 @@ constexpr uint32_t StatedCasualties(uint32_t count) { return std::min(count, kMo
 
 // One sending of a request to one peer.
 struct Attempt {
-  enum class State {
+  enum class State : uint8_t {
     kAwaited,
     // Another attempt has taken over, but this one may still answer.
     kReplaced,
@@ -73,7 +72,7 @@ struct Attempt {
 
 // A request in flight at one hop. Each role adds what it needs.
 struct OpenRequest : Pooled {
-  virtual ~OpenRequest() { Recycle(message); }
+  virtual ~OpenRequest() = default;
 
   // The latest attempt on the link, or null.
   const Attempt* On(LinkId link) const {
@@ -91,17 +90,21 @@ struct OpenRequest : Pooled {
   bool answered() const { return winner != LinkId{}; }
   uint32_t casualties() const { return earlier_casualties + own_casualties; }
 
+  // The fields that a reply needs come first.
   uint64_t id = 0;
   Time due;
+  // The peer that gave the first answer. The other attempts are then cancelled.
+  LinkId winner{};
+  Time resend_at = kNever;
+  absl::InlinedVector<Attempt, 2> attempts;
+  // The peer whose ranker's error the last attempt followed, and the one that the next would.
+  LinkId resent_from{};
+  LinkId erred{};
   // How much later a first answer is still of use. It is added to `due` once the request needs it.
   Duration grace{};
   // The whole time that its caller gave it, if known. `due` is what the way here has left of that.
   Duration timeout = Duration::max();
-  // Holds the request, ready to send again.
-  wire::Message message;
-  absl::InlinedVector<Attempt, 2> attempts;
-  // The peer that gave the first answer. The other attempts are then cancelled.
-  LinkId winner{};
+  Time started;
   // What to say if no answer comes.
   v1::Refusal::Reason reason = v1::Refusal::NO_TIME;
   // At a matcher: an earlier copy was sent from above.
@@ -114,7 +117,6 @@ struct OpenRequest : Pooled {
   bool one_call = false;
   // Its sender has been told to try elsewhere too.
   bool warned = false;
-  Time warned_at = kLongAgo;
   // The hosts that it may have crashed or hung: before it came here, and since.
   uint32_t earlier_casualties = 0;
   uint32_t own_casualties = 0;
@@ -122,15 +124,11 @@ struct OpenRequest : Pooled {
   uint32_t told_casualties = 0;
   // The routers that it may have crashed.
   uint32_t deaths = 0;
-  Time started;
-  // The peer whose ranker's error the next attempt would follow, and the one that the last attempt did.
-  LinkId erred{};
-  LinkId resent_from{};
-  // It is not sent again before this.
-  Time held_until = kLongAgo;
   // A region that the next attempt must leave.
   std::optional<int> avoids;
-  Time resend_at = kNever;
+  Time warned_at = kLongAgo;
+  // It is not sent again before this.
+  Time held_until = kLongAgo;
   // If it is short, when this node last came late to its timer.
   Time stalled_at = kLongAgo;
 };

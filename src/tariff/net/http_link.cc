@@ -5,7 +5,6 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/gateway/gateway.h"
 #include "tariff/mesh/cause.h"
-#include "tariff/mesh/spares.h"
 
 namespace tariff {
 namespace {
@@ -89,7 +88,7 @@ absl::Status HttpLink::OnHead() {
   const absl::StatusOr<HttpRoute> route = RouteOf(head);
   if (!route.ok()) return route.status();
   route_ = *route;
-  request_ = SpareRequest();
+  request_ = std::make_unique<v1::RankRequest>();
   body_.swap(*request_->mutable_payload());
   body_.clear();
   request_->clear_payload();

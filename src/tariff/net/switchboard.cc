@@ -2,7 +2,6 @@
 
 #include "tariff/frame/messages.h"
 #include "tariff/mesh/prefetch.h"
-#include "tariff/mesh/spares.h"
 
 namespace tariff {
 
@@ -32,7 +31,6 @@ void Switchboard::Send(LinkId link, wire::Message&& message) {
   loop_.turns().CountSent(message);
   if (const auto found = links_.find(link); found != links_.end())
     found->second->SendOwned(std::move(message));
-  Recycle(message);  // NOLINT(bugprone-use-after-move): whatever the link has left
 }
 
 void Switchboard::SendCopy(LinkId link, const wire::Message& message) {

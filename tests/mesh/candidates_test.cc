@@ -6,6 +6,8 @@
 
 #include "absl/status/statusor.h"
 #include "host_node/parse.h"
+#include "tariff/frame/codec.h"
+#include "tariff/frame/public_api.h"
 
 namespace tariff {
 namespace {
@@ -15,14 +17,23 @@ using testing::HasSubstr;
 
 // What a host makes of a caller's bytes.
 absl::StatusOr<v1::RankRequest> Deliver(const std::string& bytes) {
-  wire::Work work;
-  if (!ParseAroundCandidates(bytes, *work.mutable_request())) return absl::DataLossError("unparsable");
-  PackCandidates(work);
-  wire::Work arrived;
-  EXPECT_TRUE(arrived.ParseFromString(work.SerializeAsString()));
-  EXPECT_FALSE(arrived.request().has_candidates());
-  if (absl::Status unpacked = UnpackCandidates(arrived); !unpacked.ok()) return unpacked;
-  return arrived.request();
+  v1::RankRequest sent;
+  if (!ParseAroundCandidates(bytes, sent)) return absl::DataLossError("unparsable");
+  std::string scratch;
+  const frame::Work work{.request = frame::ViewOf(sent, scratch)};
+  std::string body(frame::Measure(work).value(), 0);
+  frame::Write(work, body);
+  frame::Work arrived;
+  EXPECT_TRUE(frame::Parse(body, arrived).ok());
+  const std::optional<std::string_view> candidates = std::exchange(arrived.request.candidates, {});
+  v1::RankRequest request;
+  EXPECT_TRUE(Fill(arrived.request, request).ok());
+  // A tag concerns only the caller's stream.
+  request.set_tag(sent.tag());
+  if (!candidates) return request;
+  if (absl::Status parsed = ParseCandidates(*candidates, *request.mutable_candidates()); !parsed.ok())
+    return parsed;
+  return request;
 }
 
 std::string BytesOf(const std::string& text) { return Parse<v1::RankRequest>(text).SerializeAsString(); }

@@ -39,40 +39,40 @@ class CarriedOver : public testing::Test {
  protected:
   // An estimate that leaves out `best`.
   CarriedOver() {
-    work_.set_layout(before_->pipelines().Named("")->id());
-    for (const float gain : {0.F, 0.5F, 0.5F}) work_.add_gain(gain);
-    for (const float cost : {2.F, 7.F}) work_.add_item_cost_us(cost);
+    work_.bid.layout = before_->pipelines().Named("")->id();
+    work_.bid.gain = {0, 0.5, 0.5};
+    work_.bid.item_cost_us = {2, 7};
   }
 
   const SnapshotPtr before_ = With(kLightFirst, absl::StrCat(kWide, kBest));
   Layouts layouts_;
-  wire::Work work_;
+  frame::Work work_;
 };
 
 TEST_F(CarriedOver, WorkKeepsItsFiguresAndItsFixedDepthByName) {
-  work_.set_fixed_depth(1);
+  work_.terms.fixed_depth = 1;
   const SnapshotPtr after = With(kTopFirst, absl::StrCat(kBest, kTrial, kWide));
   layouts_.Remember(before_->pipelines(), after->pipelines());
   layouts_.PipelineFor(after->pipelines(), work_);
-  EXPECT_EQ(work_.layout(), after->pipelines().Named("")->id());
-  EXPECT_THAT(work_.gain(), ElementsAre(0, 0.5, 0.5, 0.5));
-  EXPECT_THAT(work_.item_cost_us(), ElementsAre(7, 2));
-  EXPECT_EQ(work_.fixed_depth(), 3);
-  EXPECT_FALSE(work_.blind());
+  EXPECT_EQ(work_.bid.layout, after->pipelines().Named("")->id());
+  EXPECT_THAT(work_.bid.gain, ElementsAre(0, 0.5, 0.5, 0.5));
+  EXPECT_THAT(work_.bid.item_cost_us, ElementsAre(7, 2));
+  EXPECT_EQ(work_.terms.fixed_depth, 3);
+  EXPECT_FALSE(work_.bid.blind);
 }
 
 TEST_F(CarriedOver, ADepthThatWasLeftOutGainsNothingWhenItsParentGoes) {
   const SnapshotPtr after = With(kLightFirst, std::string(kBest));
   layouts_.Remember(before_->pipelines(), after->pipelines());
   layouts_.PipelineFor(after->pipelines(), work_);
-  EXPECT_THAT(work_.gain(), ElementsAre(0, 0));
+  EXPECT_THAT(work_.bid.gain, ElementsAre(0, 0));
 }
 
 TEST_F(CarriedOver, WorkOfASkippedVersionBuysOnlyThePin) {
-  work_.set_fixed_depth(1);
+  work_.terms.fixed_depth = 1;
   layouts_.PipelineFor(With(kLightFirst, absl::StrCat(kTrial, kWide, kBest), "wide")->pipelines(), work_);
-  EXPECT_THAT(work_.gain(), ElementsAre(0, 0, 0, 0));
-  EXPECT_EQ(work_.fixed_depth(), 2);
+  EXPECT_THAT(work_.bid.gain, ElementsAre(0, 0, 0, 0));
+  EXPECT_EQ(work_.terms.fixed_depth, 2);
 }
 
 // Forty products like `like`'s only one.
@@ -90,17 +90,17 @@ TEST_F(CarriedOver, AnEditOfEveryProductAtOnceLosesNoEstimate) {
   const Pipelines after = Many(*With(kTopFirst, absl::StrCat(kWide, kBest)));
   layouts_.Remember(before, after);
   for (const PipelinePtr& pipeline : before.all()) {
-    wire::Work work = work_;
-    work.set_layout(pipeline->id());
-    work.mutable_request()->set_product(pipeline->name());
+    frame::Work work = work_;
+    work.bid.layout = pipeline->id();
+    work.request.product = pipeline->name();
     EXPECT_EQ(layouts_.PipelineFor(after, work), after.Named(pipeline->name()));
-    EXPECT_THAT(work.item_cost_us(), ElementsAre(7, 2));
+    EXPECT_THAT(work.bid.item_cost_us, ElementsAre(7, 2));
   }
 }
 
 TEST_F(CarriedOver, WorkOfAProductThatHasGoneFollowsNoOther) {
-  work_.set_layout(Many(*before_).Named("p10")->id());
-  work_.mutable_request()->set_product("p10");
+  work_.bid.layout = Many(*before_).Named("p10")->id();
+  work_.request.product = "p10";
   EXPECT_EQ(layouts_.PipelineFor(before_->pipelines(), work_), nullptr);
 }
 

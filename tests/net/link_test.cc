@@ -119,6 +119,45 @@ TEST_F(LinkTest, ALargePayloadPassesARouterEncryptedAndCannotBeChangedThere) {
   EXPECT_EQ(host_.messages[1].SerializeAsString(), sent.SerializeAsString());
 }
 
+// An end that has sent no hello has stated no layout, and is sent messages as release 0.5.0 is.
+TEST_F(LinkTest, PayloadsAndCandidatesPassARouterBetweenFramesAndMessages) {
+  for (const bool router_reads_frames : {false, true}) {
+    const LinkId link = Connect();
+    GreetAsHost(host_, link, server_);
+    if (router_reads_frames) {
+      wire::Message hello;
+      hello.mutable_hello()->set_kind(wire::Hello::MATCHER);
+      server_.board.Send(server_.opened.back(), std::move(hello));
+      ASSERT_TRUE(RunUntil([&] { return host_.messages.size() == 1; }));
+    }
+    server_.on_message = [&](LinkId from, const wire::Message& message) {
+      server_.board.SendCopy(from, message);
+    };
+    for (const auto& [payload, candidates] :
+         {std::pair(10, 20), {0, 30'000}, {30'000, 0}, {20'000, 40'000}}) {
+      wire::Message sent = Work(1, payload);
+      sent.mutable_work()->mutable_request()->mutable_payload()->append(candidates, 'c');
+      sent.mutable_work()->set_candidates_bytes(candidates);
+      host_.messages.clear();
+      host_.board.SendCopy(link, sent);
+      ASSERT_TRUE(RunUntil([&] { return host_.messages.size() == 1; }));
+      EXPECT_EQ(host_.messages[0].SerializeAsString(), sent.SerializeAsString())
+          << payload << " " << candidates;
+    }
+    server_.on_message = nullptr;
+    server_.messages.clear();
+    host_.messages.clear();
+  }
+}
+
+TEST_F(LinkTest, ADamagedFrameClosesItsLink) {
+  std::string bytes;
+  AppendFrame(bytes, static_cast<uint8_t>(frame::Type::kWork), "short");
+  Refusal(address_, as_host_, bytes);
+  EXPECT_EQ(server_.closed.size(), 1);
+  EXPECT_THAT(server_.messages, IsEmpty());
+}
+
 TEST_F(LinkTest, CloseSendsWhatWasWrittenAndTellsOnlyTheOtherEnd) {
   const LinkId link = Connect();
   host_.board.Send(link, Work(1));

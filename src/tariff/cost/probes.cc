@@ -21,11 +21,6 @@ uint64_t Probes::SourceOf(const frame::Bid& bid, std::string_view surface) {
   return static_cast<uint32_t>(std::hash<std::string_view>()(surface));
 }
 
-uint64_t Probes::SourceOf(const wire::Work& work) {
-  if (work.study().cost_source() != 0) return work.study().cost_source();
-  return static_cast<uint32_t>(std::hash<std::string>()(work.request().surface()));
-}
-
 bool Probes::MayRun(Time now, Figure figure) const {
   int of_caller = 0;
   for (const Entry& debt : debts_) {

@@ -33,7 +33,6 @@ class Probes {
 
   // Costs that no caller stated go by their surface.
   static uint64_t SourceOf(const frame::Bid& bid, std::string_view surface);
-  static uint64_t SourceOf(const wire::Work& work);
 
   bool MayRun(Time now, Figure figure) const;
   // `lanes` is the allowance.

@@ -19,7 +19,6 @@ namespace tariff {
 // the knee of their worth against cost, their worth per cost to within half an octave, and about how much
 // of the deadline had passed when they arrived. `bid` follows `catalog`'s layout.
 uint32_t SegmentOf(const Catalog& catalog, const frame::Bid& bid, Duration time_left, Duration deadline);
-uint32_t SegmentOf(const Catalog& catalog, const wire::Work& work, Duration deadline);
 
 // The wider segment that holds this one: two octaves of worth per cost, and the knee's last scorer. It is
 // named by the level above its middle, and by the first depth that ends in that scorer.
@@ -95,7 +94,6 @@ class DemandCurves {
   // which neither a trip nor a lane can use. A `weight` of -1 takes it out again.
   void Add(DemandKey key, const Catalog& catalog, const frame::Bid& bid, Duration time_left,
            float weight = 1);
-  void Add(DemandKey key, const Catalog& catalog, const wire::Work& work, float weight = 1);
   // Ignores demand of another layout, and rows that make no sense.
   void Add(const wire::Demand& demand);
   // `other` numbers the regions alike.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "tariff/economy/bid.h"
-#include "tariff/economy/message_estimate.h"
 #include "tariff/economy/pipeline.h"
 
 namespace tariff {

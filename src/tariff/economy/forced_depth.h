@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "tariff/economy/bid.h"
-#include "tariff/economy/message_estimate.h"
 #include "tariff/economy/pipeline.h"
 
 // The depths that a request is served whatever their price. Budgets, shares and deadlines still bind it.

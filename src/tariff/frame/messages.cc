@@ -1,6 +1,5 @@
 #include "tariff/frame/messages.h"
 
-#include "tariff/economy/message_estimate.h"
 #include "tariff/frame/host_load.h"
 #include "tariff/frame/public_api.h"
 
@@ -121,6 +120,16 @@ void Put(const Reply& from, wire::Message& message) {
     reply.set_short_of_cores(refusal->short_of_cores);
     reply.set_under_limit(refusal->under_limit);
   }
+}
+
+Bid BidOf(const wire::Work& work) {
+  Bid bid{.layout = work.layout(), .value = work.value(), .blind = work.blind()};
+  if (work.has_study()) bid.study.Edit() = work.study();
+  bid.model = work.study().model();
+  if (work.study().has_propensity()) bid.propensity = work.study().propensity();
+  bid.gain.assign(work.gain().begin(), work.gain().end());
+  bid.item_cost_us.assign(work.item_cost_us().begin(), work.item_cost_us().end());
+  return bid;
 }
 
 Terms TermsOf(const wire::Work& work) {

@@ -135,33 +135,6 @@ bool ParseAroundCandidates(std::string_view bytes, v1::RankRequest& request) {
   return true;
 }
 
-void PackCandidates(wire::Work& work) {
-  v1::RankRequest& request = *work.mutable_request();
-  std::optional<std::string> bytes;
-  if (request.has_candidates()) {
-    bytes = request.candidates().SerializeAsString();
-    request.clear_candidates();
-  } else if (HasUnknowns(request) && UnknownsOf(request).field(0).number() == kField) {
-    bytes = std::move(*UnknownsOf(request).mutable_field(0)->mutable_length_delimited());
-    UnknownsOf(request).Clear();
-  }
-  if (!bytes) return;
-  work.set_candidates_bytes(bytes->size());
-  Append(*std::move(bytes), *request.mutable_payload());
-}
-
-absl::Status UnpackCandidates(wire::Work& work) {
-  if (!work.has_candidates_bytes()) return absl::OkStatus();
-  std::string& payload = *work.mutable_request()->mutable_payload();
-  v1::Candidates& candidates = *work.mutable_request()->mutable_candidates();
-  const size_t size = work.candidates_bytes();
-  work.clear_candidates_bytes();
-  const size_t begin = payload.size() - std::min(size, payload.size());
-  absl::Status parsed = ParseCandidates(std::string_view(payload).substr(begin), candidates);
-  payload.resize(begin);
-  return parsed;
-}
-
 absl::Status ParseCandidates(std::string_view bytes, v1::Candidates& candidates) {
   if (!candidates.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
     return Malformed("`candidates` is not a Candidates message, or its text is not UTF-8");

@@ -1,5 +1,4 @@
-// A request's candidates on their way to a host. No node before the host parses them: they stay bytes in the
-// request, and then ride at the end of its payload, which links neither copy nor encrypt again.
+// A request's candidates on their way to a host. No node before the host parses them: they stay bytes.
 #pragma once
 
 #include <span>
@@ -14,18 +13,12 @@ namespace tariff {
 inline constexpr int kMaxCandidates = 50'000;
 
 // Parses a caller's request, but for its candidates. Those become its only unknown fields, so that it can be
-// serialized or packed with them. Other unknown fields are dropped, since they can nest too deep for the next
-// hop, which gets the request inside another message.
+// serialized with them, or viewed as a frame. Other unknown fields are dropped, since they can nest too deep
+// for the next hop, which gets the request inside another message.
 bool ParseAroundCandidates(std::string_view bytes, v1::RankRequest& request);
 
-// At the gateway: moves the request's candidates, parsed or not, behind its payload.
-void PackCandidates(wire::Work& work);
-
-// At the host: undoes that, and leaves them sound. Ids are then unique, each `Values` has one list, and each
+// At the host: parses them, and leaves them sound. Ids are then unique, each `Values` has one list, and each
 // feature has the same number of values for every id. An error is the caller's.
-absl::Status UnpackCandidates(wire::Work& work);
-
-// At the host: parses a request's candidates, and leaves them sound in that way.
 absl::Status ParseCandidates(std::string_view bytes, v1::Candidates& candidates);
 
 // How many values there are, in whichever list.

@@ -6,7 +6,6 @@
 #include "absl/strings/str_cat.h"
 #include "absl/types/span.h"
 #include "tariff/economy/estimate.h"
-#include "tariff/frame/messages.h"
 
 namespace tariff {
 namespace {
@@ -97,18 +96,6 @@ const PipelinePtr& Layouts::PipelineFor(const Pipelines& current, frame::Work& w
   if (found && found->id() != work.bid.layout) CarryOver(*found, work);
   // Its gateway may not yet have known of the rollout.
   if (found) KeepToArm(*found, work.bid);
-  return found;
-}
-
-const PipelinePtr& Layouts::PipelineFor(const Pipelines& current, wire::Work& work) const {
-  const PipelinePtr& found = current.Named(work.request().product());
-  if (found && found->id() != work.layout()) {
-    std::string scratch;
-    frame::Work view = frame::WorkOf(work, scratch);
-    CarryOver(*found, view);
-    work = frame::ToMessage(&view).work();
-  }
-  if (found) KeepToArm(*found, work);
   return found;
 }
 

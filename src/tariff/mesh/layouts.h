@@ -23,7 +23,6 @@ class Layouts {
   // it: it keeps its fixed depth, gains and costs, and gains nothing from a depth that it did not know or
   // left out. If its catalog is unknown, its estimate buys no depth at all.
   const PipelinePtr& PipelineFor(const Pipelines& current, frame::Work& work) const;
-  const PipelinePtr& PipelineFor(const Pipelines& current, wire::Work& work) const;
 
  private:
   const Catalog* Find(uint64_t layout) const;

@@ -164,20 +164,8 @@ void MeshRole::OnFrame(Time now, LinkId link, frame::Any frame) {
   }
 }
 
-void MeshRole::OnPeerWork(Time now, Peer& peer, frame::Work& work) {
-  OnPeerMessage(now, peer, frame::ToMessage(&work));
-}
-
-void MeshRole::OnPeerReply(Time now, Peer& peer, frame::Reply& reply) {
-  OnPeerMessage(now, peer, frame::ToMessage(&reply));
-}
-
-void MeshRole::OnPeerCancel(Time now, Peer& peer, const frame::Cancel& cancel) {
-  OnPeerMessage(now, peer, frame::ToMessage(&cancel));
-}
-
-void MeshRole::OnCallerCall(Time now, LinkId link, const Credential& caller, frame::Call& call) {
-  OnCallerMessage(now, link, Credential(caller), frame::ToMessage(&call));
+void MeshRole::OnCallerCall(Time now, LinkId link, const Credential& /*caller*/, frame::Call& /*call*/) {
+  Drop(now, link);
 }
 
 void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
@@ -300,21 +288,6 @@ void MeshRole::SendReply(Time now, Peer& peer, frame::Reply& reply) {
 void MeshRole::SendCancel(LinkId link, const frame::Work& work) {
   const frame::Cancel cancel{work.attempt.id, work.attempt.key};
   network_.SendFrame(link, &cancel);
-}
-
-void MeshRole::SendReply(Time now, Peer& peer, wire::Message&& message) {
-  message.mutable_reply()->set_received(peer.received);
-  message.mutable_reply()->set_sent_us(Stamp(now));
-  peer.pulser.Spoke(now);
-  Send(peer, std::move(message));
-  if (self_.kind() == wire::Hello::HOST) BeatAlong(now, peer);
-}
-
-void MeshRole::SendCancel(LinkId link, const wire::Work& work) {
-  wire::Message message;
-  message.mutable_cancel()->set_id(work.id());
-  message.mutable_cancel()->set_key(work.key());
-  network_.Send(link, std::move(message));
 }
 
 void MeshRole::KeepLinks(Time now, const std::vector<std::string>& addresses) {

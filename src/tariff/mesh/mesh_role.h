@@ -96,9 +96,6 @@ class MeshRole : public virtual Role {
   const PipelinePtr& PipelineFor(frame::Work& work) const {
     return layouts_.PipelineFor(snapshot_->pipelines(), work);
   }
-  const PipelinePtr& PipelineFor(wire::Work& work) const {
-    return layouts_.PipelineFor(snapshot_->pipelines(), work);
-  }
 
   // The links, for the role and its parts.
   void Send(const Peer& peer, wire::Message&& message) { network_.Send(peer.link, std::move(message)); }
@@ -108,13 +105,8 @@ class MeshRole : public virtual Role {
     Offer(peer);
     network_.SendFrame(peer.link, &work);
   }
-  void SendWork(Peer& peer, const wire::Message& message) {
-    Offer(peer);
-    SendCopy(peer, message);
-  }
   // Sends a reply, which doubles as a pulse. It fills in `sent_at` and `received`.
   void SendReply(Time now, Peer& peer, frame::Reply& reply);
-  void SendReply(Time now, Peer& peer, wire::Message&& message);
   // Sends a beat ahead of its time, when something in it has changed.
   void SendBeat(Time now, Peer& peer, bool urgent = false);
   // The same, but of many such beats only a few go at a time, so that requests are served in between.
@@ -124,7 +116,6 @@ class MeshRole : public virtual Role {
   void SendBeats(Time now);
   // Tells a peer that the work it was sent needs no more replies.
   void SendCancel(LinkId link, const frame::Work& work);
-  void SendCancel(LinkId link, const wire::Work& work);
   Peer* FindPeer(LinkId link);
   // In the order that they came up.
   const std::vector<Peer*>& peers() const { return peers_; }
@@ -156,9 +147,9 @@ class MeshRole : public virtual Role {
   // Everything but hellos. For a beat, `peer.beat` is already set.
   virtual void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) = 0;
   // Work follows this node's layout by now. A peer of any kind may send any of these.
-  virtual void OnPeerWork(Time now, Peer& peer, frame::Work& work);
-  virtual void OnPeerReply(Time now, Peer& peer, frame::Reply& reply);
-  virtual void OnPeerCancel(Time now, Peer& peer, const frame::Cancel& cancel);
+  virtual void OnPeerWork(Time /*now*/, Peer& /*peer*/, frame::Work& /*work*/) {}
+  virtual void OnPeerReply(Time /*now*/, Peer& /*peer*/, frame::Reply& /*reply*/) {}
+  virtual void OnPeerCancel(Time /*now*/, Peer& /*peer*/, const frame::Cancel& /*cancel*/) {}
   // Links of clients and operators, which have no hello and no beats. `caller` holds until the link is
   // dropped.
   virtual void OnCallerCall(Time now, LinkId link, const Credential& caller, frame::Call& call);

@@ -87,8 +87,8 @@ void MeshRole::WaitBehind(Time now, LinkId link, wire::Message&& message) {
 void MeshRole::WaitBehind(Time now, LinkId link, frame::Any frame) {
   Doubt& doubt = doubts_[link];
   const auto keep = [&]<class Frame>(Frame* given) {
+    doubt.bytes += sizeof(frame::Kept<Frame>) + frame::Measure(*given).value_or(kMostBytesInDoubt);
     auto held = std::make_shared<frame::Kept<Frame>>(std::move(*given));
-    doubt.bytes += sizeof(*held) + frame::ViewedBytes<Frame>(*held);
     doubt.behind.emplace_back(
         [this, link, held](Time then) { OnFrame(then, link, static_cast<Frame*>(held.get())); });
   };

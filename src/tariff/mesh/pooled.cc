@@ -2,15 +2,19 @@
 
 #include <sanitizer/asan_interface.h>
 
+#include <algorithm>
 #include <array>
 #include <new>
 #include <utility>
+
+#include "tariff/mesh/prefetch.h"
 
 namespace tariff {
 namespace {
 
 constexpr size_t kStep = 64;
 constexpr size_t kLargest = 8 << 10;
+constexpr size_t kPrefetchedBytes = 1 << 10;
 // About what a thread has in flight at half a million requests a second.
 constexpr size_t kMostKept = 4 << 20;
 
@@ -33,6 +37,8 @@ void* Pop(size_t steps) {
   ASAN_UNPOISON_MEMORY_REGION(block, steps * kStep);
   stacks.tops[steps] = block->next;
   stacks.room += steps * kStep;
+  // A block that was freed a turn ago has left the cache, and the next request would wait for each line.
+  Prefetch(block->next, std::min(steps * kStep, kPrefetchedBytes));
   return block;
 }
 

@@ -28,14 +28,14 @@ WARMUP = 4
 PHASES = ("way in", "at host", "way back", "whole")
 
 
-def scenario(size: str, load: float, gateway_rate: int) -> tuple[str, int]:
+def scenario(size: str, load: float, gateway_rate: int, trip_ms: int) -> tuple[str, int]:
     regions, hosts, lanes = map(int, size.split("x"))
     rate = round(hosts * lanes * RATE_PER_LANE * load)
     text = (f"seed = 41\nduration_s = {SECONDS}\nwarmup_s = {WARMUP}\ndeadline_ms = 50\n"
             f"gateway_rate = {gateway_rate}\n[classes.card]\nlanes = {lanes}\n"
             "speed = { light = 40, medium = 40, large = 40, rerank = 40 }\n")
     for region in range(regions):
-        trips = ", ".join(f"r{other} = 0" for other in range(region + 1, regions))
+        trips = ", ".join(f"r{other} = {trip_ms}" for other in range(region + 1, regions))
         text += f"[regions.r{region}]\nhosts = {{ card = {hosts} }}\nrate = {rate}\nrtt_ms = {{ {trips} }}\n"
     return text, rate * regions
 
@@ -154,11 +154,12 @@ def main() -> None:
     parser.add_argument("--program", default="build/bin/tariff")
     parser.add_argument("--load", type=float, default=1, help="multiplies the rate, and not the lanes")
     parser.add_argument("--gateway-rate", type=int, default=50000, help="a gateway for each so many a second")
+    parser.add_argument("--trip", type=int, default=0, help="ms between regions; 100 keeps requests at home")
     parser.add_argument("--table", action="store_true")
     flags = parser.parse_args()
     for size in flags.sizes:
         with tempfile.TemporaryDirectory() as scratch:
-            text, rate = scenario(size, flags.load, flags.gateway_rate)
+            text, rate = scenario(size, flags.load, flags.gateway_rate, flags.trip)
             path, folder = Path(scratch) / "one_machine.toml", Path(scratch) / "run"
             path.write_text(text)
             stolen, threads = play(flags.program, path, folder)

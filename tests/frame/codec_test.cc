@@ -248,8 +248,9 @@ TEST(Measure, NamesWhatWouldNotParse) {
 }
 
 TEST(Parse, NamesWhatIsWrong) {
-  std::string body = Bytes(Reply{.load = HostLoad{.pace = ByScorerList(kMaxScorers, 1)}});
   Reply reply;
+  reply.load.emplace().pace.assign(kMaxScorers, 1);
+  std::string body = Bytes(reply);
   EXPECT_EQ(Parse(body.substr(0, body.size() - 1), reply).message(),
             "the list of paces passes the frame's end");
   ++body[body.find(static_cast<char>(kMaxScorers))];

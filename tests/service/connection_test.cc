@@ -1,4 +1,5 @@
 #include <deque>
+#include <utility>
 
 #include "net/harness.h"
 #include "tariff/service/service_connection.h"
@@ -24,7 +25,7 @@ class ServiceConnectionTest : public NetTest {
     void OnReady(Time /*now*/, const Credential& /*peer*/) override {}
     void OnBytes(Time /*now*/, std::string_view /*bytes*/) override {
       ASSERT_FALSE(replies.empty());
-      stream->Write(replies.front().bytes);
+      stream->Write(std::exchange(late, {}) + replies.front().bytes);
       if (replies.front().closes) stream->Finish();
       replies.pop_front();
     }
@@ -32,6 +33,8 @@ class ServiceConnectionTest : public NetTest {
 
     std::unique_ptr<Stream> stream;
     std::deque<Reply>& replies;
+    // Part of the last reply that is still on its way when the next request comes.
+    std::string late;
   };
 
   // The packed response, or the error's code.
@@ -61,13 +64,21 @@ TEST_F(ServiceConnectionTest, ReadsEveryFramingOnOneConnection) {
       {kOk},
       {"HTTP/1.1 103 Early Hints\r\nLink: a\r\n\r\nHTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
        "1\r\nh\r\n1\r\ni\r\n0\r\nLate: a\r\n\r\n"},
-      {"HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n"},
+      {"HTTP/1.1 304 Not Modified\r\nContent-Length: 99\r\n\r\n"},
       {"HTTP/1.0 200 OK\r\n\r\nhi", true}};
   EXPECT_EQ(Call(), kPacked);
   EXPECT_EQ(Call(), kPacked);
-  EXPECT_EQ(Call({.is_head = true}), "HTTP/1.1 200 OK\r\n\r\n");
+  EXPECT_EQ(Call(), "HTTP/1.1 304 Not Modified\r\n\r\n");
   EXPECT_EQ(Call(), kPacked);
   EXPECT_EQ(peers_.size(), 1);
+}
+
+TEST_F(ServiceConnectionTest, ABodyThatFollowsAHeadsResponseIsNotTheNextCallsResponse) {
+  const std::string body = "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nwrong";
+  replies_ = {{"HTTP/1.1 200 OK\r\nContent-Length: " + std::to_string(body.size()) + "\r\n\r\n"}, {kOk}};
+  EXPECT_EQ(Call({.is_head = true}), "HTTP/1.1 200 OK\r\n\r\n");
+  peers_.front().late = body;
+  EXPECT_EQ(Call(), kPacked);
 }
 
 TEST_F(ServiceConnectionTest, RepeatsOnlyARepeatableRequestThatMetAClosingConnection) {

@@ -79,7 +79,9 @@ void ServiceConnection::OnBytes(Time now, std::string_view bytes) {
   // A server that writes a head and then a body, with Nagle's algorithm on, would wait 40 ms for the
   // acknowledgement between them.
   if (!*whole) return SetSocketOption(socket_, IPPROTO_TCP, TCP_QUICKACK, 1);
-  Finish(now, absl::OkStatus(), reader_.head().keep_alive && bytes.empty() && stream_->Unsent() == 0);
+  // Some services send a body after a HEAD's response too, which the next call would take for its own.
+  const bool ended = bytes.empty() && !request_->is_head;
+  Finish(now, absl::OkStatus(), reader_.head().keep_alive && ended && stream_->Unsent() == 0);
 }
 
 void ServiceConnection::OnEnd(Time now, std::string_view why) {

@@ -2,8 +2,10 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "failures/known.h"
 #include "failures/trial.h"
 #include "lab/random_faults.h"
 
@@ -58,10 +60,13 @@ class CountedTrial : public Trial {
   std::map<uint64_t, int> calls_;
 };
 
-// A tenfold slowdown is the most that the budgets are promised to hold through.
+constexpr const char* kTenfold = R"({ at_s = 5, do = "slow", fraction = 0.15, factor = 0.1, for_s = 3 })";
+constexpr const char* kTwentyfold = R"({ at_s = 5, do = "slow", fraction = 0.15, factor = 0.05, for_s = 3 })";
+constexpr const char* kAllSlow = R"({ at_s = 5, do = "slow", factor = 0.33, for_s = 3 })";
 constexpr std::array kFaults = {R"({ at_s = 5, do = "kill", fraction = 0.15, for_s = 3 })",
                                 R"({ at_s = 5, do = "pause", fraction = 0.15, for_s = 3 })",
-                                R"({ at_s = 5, do = "slow", fraction = 0.15, factor = 0.1, for_s = 3 })",
+                                kTenfold,
+                                kTwentyfold,
                                 R"({ at_s = 5, do = "kill", role = "router", fraction = 0.5, for_s = 3 })",
                                 R"({ at_s = 5, do = "pause", role = "router", fraction = 0.5, for_s = 3 })",
                                 R"({ at_s = 5, do = "budget", value = 0.4 })"};
@@ -91,12 +96,10 @@ TEST(OneCall, TheFallbackAnswersThroughAFault) {
 
 // Every lane may then be held by an overdue call, with none left for its fallback.
 TEST(OneCall, WhenAllReplicasSlowAtOnceFewAreRefusedAndOnlyAtFirst) {
-  CountedTrial trial(Script(12s, Replicas(600), R"({ at_s = 5, do = "slow", factor = 0.33, for_s = 3 })"),
-                     Calls::kOne);
+  CountedTrial trial(Script(12s, Replicas(600), kAllSlow), Calls::kOne);
   trial.FinishAndCheck({"refused_by_worst_fault"});
-  // A deadline's worth.
-  EXPECT_LE(trial.Unanswered(), 600 * 0.18);
-  EXPECT_EQ(trial.Unanswered(6s), 0);
+  EXPECT_LE(trial.Unanswered(), 12);
+  EXPECT_EQ(trial.Unanswered(5500ms), 0);
   EXPECT_LE(trial.CallsARequest(), 1.03);
 }
 
@@ -107,46 +110,102 @@ TEST(OneCall, WithoutSecondCallsAFaultRefusesWhatItCatchesAndRepeatsNothing) {
     trial.FinishAndCheck({"refused_by_worst_fault", "refused_without_cause"});
     EXPECT_EQ(trial.MostCalls(), 1);
     EXPECT_EQ(trial.Unanswered({}, 4750ms) + trial.Unanswered(9s), 0);
-    EXPECT_LE(trial.Unanswered(), 600 * 0.18);
+    // That goes by quarters of a second, and the next one holds requests that the fault catches.
+    EXPECT_TRUE(std::ranges::all_of(trial.records(), [](const RecordRow& row) {
+      return row.request.due >= 4800ms || row.outcome == RecordRow::Outcome::kAnswered;
+    }));
+    EXPECT_LT(trial.Unanswered(), 0.01 * static_cast<double>(trial.records().size()));
   }
 }
 
-class OneCallUnderRandomFaults : public ::testing::TestWithParam<int> {
- protected:
-  static Scenario Faulty() {
-    Scenario scenario = Script(20s, absl::StrCat(kReplicas, R"(
+Scenario Faulty(int seed) {
+  Scenario scenario = Script(20s, absl::StrCat(kReplicas, R"(
       regions.east = { hosts = { replica = 6 }, rate = 400, rtt_ms = { west = 40, north = 30 } }
       regions.west = { hosts = { replica = 6 }, rate = 400, rtt_ms = { north = 50 } }
       regions.north = { hosts = { replica = 6 }, rate = 400 })"));
-    scenario.seed = GetParam();
-    AddRandomFaults(scenario, scenario.seed);
-    // These name scorers that this product lacks.
-    std::erase_if(scenario.events, [](const Event& event) { return event.kind == Event::Kind::kPolicy; });
-    return scenario;
-  }
-};
+  scenario.seed = seed;
+  AddRandomFaults(scenario, scenario.seed);
+  // These name scorers that this product lacks.
+  std::erase_if(scenario.events, [](const Event& event) { return event.kind == Event::Kind::kPolicy; });
+  return scenario;
+}
+
+using OneCallUnderRandomFaults = ::testing::TestWithParam<int>;
 
 // These hosts share no calls. The check leaves 3 us for rounding, and a drifting clock takes 10 us from a
 // call of 50 ms.
 constexpr const char* kShortByDrift = "answers_in_overfull_calls";
 
-TEST_P(OneCallUnderRandomFaults, KeepsThePromisesAndRefusesUnderOneInAThousand) {
-  CountedTrial trial(Faulty(), Calls::kOne);
-  trial.FinishAndCheck({"refused_by_worst_fault", kShortByDrift});
+TEST_P(OneCallUnderRandomFaults, BreaksNoPromise) {
+  CountedTrial trial(Faulty(GetParam()), Calls::kOne);
+  trial.FinishAndCheck({kShortByDrift});
   EXPECT_LT(trial.Unanswered(), std::ssize(trial.records()) / 1000);
   EXPECT_EQ(trial.Unanswered(18s), 0);
   EXPECT_LE(trial.CallsARequest(), 1.03);
 }
 
 TEST_P(OneCallUnderRandomFaults, RepeatsNothingIfThatIsForbidden) {
-  CountedTrial trial(Faulty(), Calls::kNeverTwo);
+  CountedTrial trial(Faulty(GetParam()), Calls::kNeverTwo);
   trial.FinishAndCheck(
       {"refused_by_worst_fault", "refused_by_worst_loss", "refused_without_cause", kShortByDrift});
   EXPECT_EQ(trial.MostCalls(), 1);
   EXPECT_EQ(trial.Unanswered(18s), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(, OneCallUnderRandomFaults, ::testing::Range(1, 4));
+INSTANTIATE_TEST_SUITE_P(, OneCallUnderRandomFaults, ::testing::Range(1, 5));
+
+Scenario WithFault(const char* fault, int seed) {
+  Scenario scenario = Script(12s, Replicas(600), fault);
+  scenario.seed = seed;
+  return scenario;
+}
+
+// Budgets are promised to hold only through a tenfold slowdown, but two calls a request keep them here.
+TEST(KnownBugOfOneCall, ATwentyfoldSlowdownOverspendsItsHost) {
+  for (const auto& [calls, seed] : {std::pair(Calls::kOne, 8), std::pair(Calls::kNeverTwo, 0)}) {
+    CountedTrial trial(WithFault(kTwentyfold, seed), calls);
+    trial.Finish();
+    EXPECT_EQ(trial.Figure("late"), 0);
+    EXPECT_LT(trial.Figure("host_spend_peak"), 1.12);
+    KNOWN_TO_FAIL(EXPECT_LE(trial.Figure("host_spend_peak"), 1.05));
+  }
+}
+
+TEST(KnownBugOfOneCall, ASlowdownOfAllReplicasRefusesOverOneInTenThousand) {
+  CountedTrial trial(WithFault(kAllSlow, 2), Calls::kOne);
+  trial.FinishAndCheck({"refused_by_worst_fault"});
+  KNOWN_TO_FAIL(EXPECT_LE(trial.Unanswered(), std::ssize(trial.records()) / 10'000));
+}
+
+TEST(KnownBugOfOneCall, OverlappingFaultsRefuseOverOneInAThousand) {
+  CountedTrial trial(Faulty(7), Calls::kOne);
+  trial.FinishAndCheck({"refused_by_worst_fault", kShortByDrift});
+  EXPECT_EQ(trial.Unanswered(18s), 0);
+  KNOWN_TO_FAIL(EXPECT_LT(trial.Unanswered(), std::ssize(trial.records()) / 1000));
+}
+
+// Every fault is undone by 15 s.
+TEST(KnownBugOfOneCall, WithoutSecondCallsRefusalsOutlastTheFaults) {
+  CountedTrial trial(Faulty(0), Calls::kNeverTwo);
+  trial.FinishAndCheck({"refused_by_worst_fault", "refused_without_cause", kShortByDrift});
+  EXPECT_EQ(trial.MostCalls(), 1);
+  KNOWN_TO_FAIL(EXPECT_EQ(trial.Unanswered(18s), 0));
+}
+
+TEST(KnownBugOfOneCall, ASlowHostRefusesABaselineThatItHasRoomFor) {
+  CountedTrial trial(WithFault(kTenfold, 6), Calls::kNeverTwo);
+  trial.FinishAndCheck({"refused_by_worst_fault", "refusals_under_hard_limit"});
+  KNOWN_TO_FAIL(EXPECT_EQ(trial.Figure("refusals_under_hard_limit"), 0));
+}
+
+TEST(KnownBugOfOneCall, TheCheckerTakesADriftingClockForAnOverfullCall) {
+  CountedTrial trial(Faulty(4), Calls::kOne);
+  trial.FinishAndCheck({kShortByDrift});
+  KNOWN_TO_FAIL(EXPECT_LE(trial.Figure(kShortByDrift), 0.005 * trial.Figure("answers_tied_to_grants")));
+  Scenario steady = Faulty(4);
+  steady.clock_drift = 0;
+  CountedTrial(steady, Calls::kOne).FinishAndCheck();
+}
 
 }  // namespace
 }  // namespace tariff::lab

@@ -109,7 +109,9 @@ def describe_requests(folder: Path) -> list[str]:
         start, end = int(row["start_us"]), int(row["start_us"]) + int(row["duration_us"])
         spans[key] = (min(start, spans.get(key, (start, end))[0]), max(end, spans.get(key, (start, end))[1]))
     requests = []
-    for row in sampled_rows(folder / "record.csv", 1):
+    rows = sampled_rows(folder / "record.csv", 1)
+    refused = Counter(int(row["sent_us"]) // 1_000_000 for row in rows if row["outcome"] == "refused")
+    for row in rows:
         span = spans.get((row["request_id"], row["region"], row["host"]))
         if span is not None and row["outcome"] == "answered" and int(row["sent_us"]) >= WARMUP * 1e6:
             sent, received = int(row["sent_us"]), int(row["received_us"])
@@ -124,6 +126,7 @@ def describe_requests(folder: Path) -> list[str]:
     slowest = sorted(requests, key=lambda request: request[3])[-len(requests) // 100:]
     causes = Counter(PHASES[request.index(max(request[:3]))] for request in slowest)
     return ["  ms p50/p90/p99/most: " + "; ".join(shown),
+            "  hundreds refused by second: " + " ".join(str(refused[second]) for second in range(SECONDS)),
             "  slowest 1% were longest: "
             + ", ".join(f"{phase} {100 * count // len(slowest)}%" for phase, count in causes.most_common())]
 

@@ -64,21 +64,22 @@ TEST_F(ServiceConnectionTest, ReadsEveryFramingOnOneConnection) {
       {kOk},
       {"HTTP/1.1 103 Early Hints\r\nLink: a\r\n\r\nHTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
        "1\r\nh\r\n1\r\ni\r\n0\r\nLate: a\r\n\r\n"},
-      {"HTTP/1.1 304 Not Modified\r\nContent-Length: 99\r\n\r\n"},
       {"HTTP/1.0 200 OK\r\n\r\nhi", true}};
   EXPECT_EQ(Call(), kPacked);
   EXPECT_EQ(Call(), kPacked);
-  EXPECT_EQ(Call(), "HTTP/1.1 304 Not Modified\r\n\r\n");
   EXPECT_EQ(Call(), kPacked);
   EXPECT_EQ(peers_.size(), 1);
 }
 
-TEST_F(ServiceConnectionTest, ABodyThatFollowsAHeadsResponseIsNotTheNextCallsResponse) {
+TEST_F(ServiceConnectionTest, ABodyThatFollowsAResponseWithoutOneIsNotTheNextCallsResponse) {
   const std::string body = "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nwrong";
-  replies_ = {{"HTTP/1.1 200 OK\r\nContent-Length: " + std::to_string(body.size()) + "\r\n\r\n"}, {kOk}};
-  EXPECT_EQ(Call({.is_head = true}), "HTTP/1.1 200 OK\r\n\r\n");
-  peers_.front().late = body;
-  EXPECT_EQ(Call(), kPacked);
+  for (const std::string status : {"200 OK", "204 No Content", "304 Not Modified"}) {
+    const std::string line = "HTTP/1.1 " + status + "\r\n";
+    replies_ = {{absl::StrCat(line, "Content-Length: ", body.size(), "\r\n\r\n")}, {kOk}};
+    EXPECT_EQ(Call({.is_head = status == "200 OK"}), line + "\r\n");
+    peers_.back().late = body;
+    EXPECT_EQ(Call(), kPacked) << status;
+  }
 }
 
 TEST_F(ServiceConnectionTest, RepeatsOnlyARepeatableRequestThatMetAClosingConnection) {

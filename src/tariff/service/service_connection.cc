@@ -79,8 +79,10 @@ void ServiceConnection::OnBytes(Time now, std::string_view bytes) {
   // A server that writes a head and then a body, with Nagle's algorithm on, would wait 40 ms for the
   // acknowledgement between them.
   if (!*whole) return SetSocketOption(socket_, IPPROTO_TCP, TCP_QUICKACK, 1);
-  // Some services send a body after a HEAD's response too, which the next call would take for its own.
-  const bool ended = bytes.empty() && !request_->is_head;
+  // Some services send a body after a response that can have none, which the next call would take for its
+  // own.
+  const bool bodiless = request_->is_head || reader_.head().status == 204 || reader_.head().status == 304;
+  const bool ended = bytes.empty() && !bodiless;
   Finish(now, absl::OkStatus(), reader_.head().keep_alive && ended && stream_->Unsent() == 0);
 }
 

@@ -1,0 +1,59 @@
+# Where the time goes
+
+`bench/one_machine.py SIZE --table` plays `one_machine` on real processes with mutual TLS, at 50 ms, for 12 s. Lanes are emulated, and scoring is real.
+The machine has 32 virtual cores of an AMD EPYC, and runs nothing else. Each cell is the range of three runs. *Before* is ca5330c5, and *after* is 44850c56, with [fixed frames](fixed-frames.md) and a faster
+[gateway](gateway-speed.md), [matcher](matcher-speed.md) and [host](host-speed.md). *Ported* is faa6d14f, in between, which took turns with *before*. *After* ran later, on another such machine.
+
+## The table
+
+| | before | ported | before | after | after | the limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| requests a second | 252,000 | 252,000 | 504,000 | 504,000 | 378,000 | 1,300,000 |
+| share of the optimum | 0.918–0.999 | 0.999–1.000 | below 0 | 0.48–0.74 | 0.998–0.999 | |
+| refused, % | 0–0.9 | 0 | 28–48 | 0.9–3.3 | 0.25–0.37 | |
+| late | 0 | 0 | 0 | 44–369 | 0–90 | |
+| stolen, % | 0.1–2.1 | 0.1–3.8 | 0.2–5.4 | 1.7–4.8 | 0.1–1.0 | |
+| **µs a request:** caller | 13–14 | 6–7 | 14–15 | 6–7 | 6 | 18.5 for all, |
+| gateway | 19–21 | 13–16 | 14–15 | 10–11 | 11–12 | with scoring |
+| matcher | 15–17 | 11–13 | 8–10 | 9–10 | 11 | |
+| host, without scoring | 32 | 20–23 | 10–12 | 13–15 | 15–16 | |
+| scoring | 5–6 | 6 | 1 | 3–5 | 6 | |
+| **ms, typical:** way in | 3.3–4.5 | 3.0–3.3 | 9.4 | 6.5–7.3 | 2.9–3.1 | |
+| at the host | 0.7 | 0.6 | 0.1 | 0.1 | 0.5 | |
+| way back | 5.6–6.4 | 4.7–5.2 | 7.8–8.2 | 5.6–5.7 | 4.8–5.0 | |
+| **ms, in and back:** p90 | 11–17 | 10–11 | 30 | 21–23 | 10–11 | |
+| p99 | 13–30 | 11–14 | 38–39 | 32–34 | 12–13 | 1.6 |
+| slowest | 23–46 | 16–21 | 45–48 | 46 | 16–29 | |
+
+An overloaded fleet serves only baselines, and refuses early, so its microseconds are low. The way in includes the queue for a lane. Times are of one request in a hundred.
+
+**The limit** is that of a prototype with TLS, prices, a meter and resends, and one pinned thread a core. It took 18.5 µs with scoring and 5 µs for the features that it lacks, and added 1.6 ms.
+With a quarter of the cores left idle, that is 1.3 million a second. It ran on a Xeon, so this machine's own limit is not measured. We take 49 to 51 µs at 378,000: **2.7 times the limit in processor time, and 8 times in delay.**
+
+What the busy threads did at 378,000, in % of their time. No request touches a disk.
+
+| role | threads | own code and TLS | in the kernel | waiting for a core | asleep |
+| --- | --- | --- | --- | --- | --- |
+| caller | 6 | 30–32 | 6 | 4–6 | 56–59 |
+| gateway | 12 | 26 | 9–10 | 3–6 | 58–62 |
+| matcher | 6 | 46–47 | 19–20 | 6–10 | 23–28 |
+| host | 24 | 29–30 | 3 | 4–6 | 61–64 |
+
+**The slowest 1%** spent longest at their host in 67 to 74% of cases. Those are deep requests, whose later stages yield to baselines. The rest were slow on the way back (14 to 26%) or in (5 to 11%).
+
+## What stands in the way
+
+1. **The delay is sleep.** A request and its answer wait for seven turns, and a busy loop naps up to 1.1 ms before each. Hosts also hold slow answers for their next write. Threads sleep 60% of the time, and seldom wait for a core.
+2. **The matcher's thread fills first.** It runs 66% of the time at 378,000. Its role alone takes 2 µs in a benchmark, and the process takes 11. Each turn writes to and reads from up to 16 links, and one write with its read costs about 18 µs.
+3. **Regions that are no distance apart trade requests for no gain:** 8% in a simulated run. So each matcher has twelve gateways' links to serve in each turn, most with one or two requests.
+   With `--trip 100`, which keeps requests at home, 504,000 a second got 0.998, 0.998 and 0.770, at 1.5, 0.4 and 5.2% stolen. They refused 0.8 to 1.4%. At 756,000 the machine was full, and 7 to 14% were refused.
+4. **A host takes 15 µs,** where its benchmark shows about 5 without transport. We have no profile from a quiet machine to explain the rest. Cold caches are the guess, since 48 busy threads share 32 virtual cores.
+
+So fewer instructions in the roles will gain little more. The next steps are fewer links for each turn, by a gateway and a matcher in one thread, and then shorter naps.
+
+## Wrong guesses
+
+- **That fewer, larger processes would be enough.** At c067c07e and 504,000 a second, `6x2x16`, `4x3x16` and `3x4x16` each refused 2% or more in every run. Two of the three runs of `6x4x8` and of `3x4x16` had 23 to 38% stolen, and say nothing.
+- **That halving a role's instructions would halve its process.** The gateway's and matcher's fell by a third after their ports, and the processes took the same 10 to 12 µs.
+
+The lab's senders now carry 90,000 requests a second each, not 20,000, and that is part of the caller's gain.

@@ -46,7 +46,7 @@ The check stays, since a host's name that is not UTF-8 would make a stock gRPC c
 The roles can move one at a time, and side by side, once there is a seam.
 
 1. **The seam.** `Network` gets a `Send` for each frame, and `Role` an `On` for each. `FrameLink` and the simulator's packets carry the bodies. A role that has not moved gets a default that converts to and from `wire::Work` and `wire::Reply`:
-   whatever has no place in a frame goes in its tail, so nothing is lost. Send `Ack` and `HostLoad` ahead of *every* reply at first. The simulator's runs then stay the same to the bit, which is the cheapest proof that the move changed nothing. It matters, since [a dozen fault tests](withheld-majorities.md) pass only by the luck of their seeds.
+   whatever has no place in a frame goes in its tail, so nothing is lost. Send `Ack` and `HostLoad` ahead of *every* reply at first. The simulator's runs then stay the same to the bit, which is the cheapest proof that the move changed nothing.
 2. **The host** (`host/`, `cost/`), **the matcher** and **the gateway** each move. `OpenRequest::message` becomes a frame and its `storage`. Functions of `economy/` and `policy/` that take a `wire::Work` take a `Bid`.
 3. **The library** sends `Call`s. It should put them inside the messages of a new gRPC method, many to a message, and not on a second port. That keeps one address, proxies, drains and the memory cap of `GrpcFront`, and HTTP/2 then costs once a write.
 4. **Delete** the conversions, `spares`, `unread_items`, `coming_replies`, `PackCandidates` and the hot fields of `wire::Work` and `wire::Reply`, and raise the protocol's number.

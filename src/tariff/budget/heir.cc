@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 namespace tariff::budget {
 
@@ -100,13 +101,22 @@ void Heir::DismissGuests(Time now, uint64_t session) {
 // The planner frees the owner's floor host by host, so it must count each guest's even part at once.
 void Heir::AddGuests(Time now, Lender::Bequest& bequest) const {
   double lanes = 0;
+  std::vector<uint64_t> guests;
   for (const auto& [stay, lodger] : lodgers_) {
     if (lodger.state != State::kGuest || lodger.session == 0) continue;
-    bequest.guests.insert(lodger.session);
+    guests.push_back(lodger.session);
     lanes += lodger.lanes;
   }
   bequest.lanes += lanes;
-  if (lanes > 0) lender_.Bequeath(now, guests_portion_, Within(lanes / lanes_, 1), bequest);
+  const auto before = bequest.shares;
+  if (lanes > 0) {
+    ++bequest.owners;
+    lender_.Bequeath(now, guests_portion_, Within(lanes / lanes_, 1), bequest);
+  }
+  for (const uint64_t guest : guests) {
+    for (size_t s = 0; s < Lender::kScopes; ++s)
+      bequest.guests[guest][s] = Within((bequest.shares[s].now - before[s].now) / lanes, 1);
+  }
 }
 
 void Heir::Surrender(Time now, const std::string& owner, wire::Holding& holding) const {

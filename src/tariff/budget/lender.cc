@@ -189,6 +189,10 @@ double Lender::Reach(Time now, uint64_t id, const Session& session) const {
                                   ? scope.brought_per_lane
                                   : Within(bequest_.shares[s].now / bequest_.lanes, scope.brought_per_lane);
       limit = std::min(limit, per_lane * scope.lanes * session.lanes / session.lane_weight);
+      // So one owner's floor must not go to another's hosts, which may stay when its own have left.
+      if (guest && bequest_.owners > 1)
+        limit =
+            std::min(limit, bequest_.guests.at(id)[s] * scope.lanes * session.lanes / session.lane_weight);
       if (guest) continue;
     }
     if (!session.admitted[s] || !scope.estate->MayLend(id)) return 0;

@@ -4,7 +4,6 @@
 #include <limits>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -58,8 +57,10 @@ class Lender {
       double per_lane = 0;
     };
     std::array<Share, kScopes> shares{};
-    std::set<uint64_t> guests;
+    // By session and scope: each lane's even part of what its own former matcher has left.
+    std::map<uint64_t, std::array<double, kScopes>> guests;
     double lanes = 0;
+    int owners = 0;
   };
 
   Lender(Time now, Identity identity);

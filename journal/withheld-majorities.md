@@ -1,7 +1,7 @@
-# Why majorities are built, and not in the product
+# Why majorities were withheld
 
 [Majorities](majorities.md) and [hosts' claims](host-claims.md) close four ways to lose a change or lower a version. They are whole at commit a51e49ce, with docs, an outside check and its fixes.
-The commit after it takes them out. Revert that one to get them back.
+The commit after it took them out. They came back once the faults behind the twelve tests were traced, in [split shards](split-shards.md) and [lucky tests](lucky-tests.md). The rest of this entry is as of that withdrawal.
 
 ## What happened
 

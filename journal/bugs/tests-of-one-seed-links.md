@@ -1,6 +1,6 @@
 # Two tests of links and bursts judged by too few seeds
 
-The replacement of `SilentLink.*` is at commit a51e49ce, and was [taken out again](../withheld-majorities.md). That of `ShortCallers.*` stands.
+The replacement of `SilentLink.*` is at commit a51e49ce, and was [taken out again](../withheld-majorities.md). That of `ShortCallers.*` stands. Most faults behind the misses were [mended later](../split-shards.md).
 
 All figures are simulated. Both tests failed after a change of timing, and 0.5.0 fails them on other seeds about as often. The product was not changed.
 

@@ -1,6 +1,6 @@
 # Five tests of silent nodes held on one seed only
 
-These replacements are at commit a51e49ce, and were [taken out again](../withheld-majorities.md). The rates of 0.5.0, and the bugs that they show, stand.
+These replacements are at commit a51e49ce, and were [taken out again](../withheld-majorities.md). Most faults behind the misses were [mended later](../split-shards.md).
 
 Each passed on seed 1 of 0.5.0, and failed once unrelated changes had moved the timing. On other seeds, 0.5.0 fails them too.
 Each now runs many seeds, with the same scenario, timing and thresholds. Each limit is the 99th percentile of what 0.5.0's rate gives.

@@ -1,6 +1,6 @@
 # Three tests of subleases held only on their seeds
 
-These replacements are at commit a51e49ce, and were [taken out again](../withheld-majorities.md). The rates of 0.5.0, and the bugs that they show, stand.
+These replacements are at commit a51e49ce, and were [taken out again](../withheld-majorities.md). Most faults behind the misses were [mended later](../split-shards.md).
 
 - **Found by** changes of timing elsewhere, after which three tests in `sublease_test.cc` failed.
 - **Wrong guess.** `AMatcherThatDiesOrStopsCostsNoBaseline` seemed a regression, since it failed on 12 of 12 seeds and on none with 0.5.0. It sets its own seeds, so that was one result twelve times.

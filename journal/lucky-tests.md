@@ -20,7 +20,8 @@ That alone left 2 seeds of 200, which refused requests sent 120 ms after the fau
 Before, the wasted copy to east had timed it by accident. The first peer's zone is now probed when it is overdue.
 
 **A wrong guess.** We had blamed the other misses on baselines that queue. In 200 seeds, every refused request from before the test's 80 ms had gone to central, which is 95 ms away. None of those had time to go again.
-The successor keeps the 80 ms. An older request is excused only if the lanes' log shows that its baseline ran abroad, was prompt, and could not be back yet.
+The successor keeps the 80 ms. An older request is excused only if it is from the last 100 ms, and the lanes' log shows that it first ran in central.
+A first form that worked out when each baseline was due back excused too much. The table's 200 seeds were run with that form, and only the test's twelve with this one.
 
 ## A region that stayed cold
 

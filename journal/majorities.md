@@ -59,8 +59,8 @@ A check on real processes, by someone who had not written this, and the simulate
 | A cut took 290 ms where it had taken 130. | The simulated operators had dialled the third site. | They are given only the regions' coordinators. |
 | With most folders full, restarted hosts do not serve. | The next planner stores a version before it knows that its save will fail, and reads wait for that version. | None. Counting the folder's version as saved did not help. `KnownBugOfFullFolders.*` |
 
-Two tests were wrong, and changed. `ShortDeadline.ACellThatReturns*` read the allowance of one host, which its matcher may park; it now asks as much of the region's sum.
-`Rolls.NoneIsBelieved*` starts hosts that must be admitted at once, so they share their region's claim.
+Two tests were wrong, and changed. `ShortDeadline.ACellThatReturns*` read the allowance of one host, which its matcher may park; it now asks as much of each host that is not parked, and of the region's sum.
+`Rolls.NoneIsBelieved*` starts hosts that must be admitted at once, so they share their region's claim. It checks the cap without that too.
 
 ## Are the changed tests as strict?
 

@@ -55,11 +55,6 @@ With guests of several matchers, each now gets at most an even part of its own m
 
 ## Still open
 
-| test | what we know |
-| --- | --- |
-| `Subleases.HostsThatGoBack*` | Its leanest second spends about 0.87 of the cap, and it wants 0.85. Hosts idle as they move, and the last ones hold budget that they get no work for. |
-| `Heirs.ThePlannerMayDie*` | It misses 5 of 12 other runs, and missed 3 before. In the run that we traced, a crew grew from 6 hosts to 12 on a tight floor, and refused 4. |
-| `KnownBug.DrainingABusyRegion*` | The drained region's share can take 1.2 s to move, in 4 of 12 other runs, and 2 before. We did not find why. |
-| `StillSlowClass.*` | On one seed of its 40, the plan gives a slow class the budget back after 43 s. It seems to have forgotten the other scorers' pace, which a probe does not measure. |
-| `ShortCallers.AreRefusedNoMoreOften*` | It compares two sums of about 25 refusals, with no room for chance. |
-| `KnownBugOfChance.BaselinesThatAlmostFill*` | None of its 30 seeds refuses any more. That may be chance too. |
+`Subleases.HostsThatGoBack*` spends about 0.87 of the cap in its leanest second, and wants 0.85. Hosts idle as they move, and the last ones hold budget that they get no work for.
+
+Five more tests failed after these mends. [Their causes](withheld-majorities.md) are with the list of what still fails.

@@ -32,7 +32,7 @@ In the worst runs of either code, both drained hosts took baselines and ran none
 
 Allowance is also idle while it moves between cells, and gateways leave a drained cell at once. So draining a cell or region, or cutting a
 region's budget, refuses for a moment if the others cannot carry the baselines until then. The command warns of it. The planner now answers a drain at once, and not at its next tick. That made little difference: 268 and 222 refusals
-in 20 simulated seeds, since most of the wait is for the drained hosts' leases. A drained cell could instead go on taking baselines while the planner moves its allowance in
+in 20 simulated seeds, since most of the wait is for the drained hosts' leases. With leased budgets, most of it was [a floor that waited for their beats](../withheld-majorities.md#the-last-mends). A drained cell could instead go on taking baselines while the planner moves its allowance in
 about three steps. That needs changes to gateways, matchers and the planner, and was not built.
 
 **Tests.** `Draining.*` and `CutWarning.IsNotGivenFor*`. Expected to fail: `KnownBug.DrainingTheClass*`, and `KnownBug.DrainingABusyRegion*` for a near region and a far one.

@@ -235,6 +235,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     uint64_t number = 0;
     const ProductShelf::Product* product = nullptr;
     Counted<SharedLoad> load;
+    // The link that was last sent that load.
+    LinkId told{};
   } write_;
   MainFeeder feeder_;
   RecentKeys recent_keys_;
@@ -471,7 +473,6 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
   if (!write_.load || write_.number != scheduler_.write() || write_.product != product) {
     write_ = {scheduler_.write(), product, Counted(new SharedLoad)};
     Describe(now, product, *write_.load);
-    reply.load = *write_.load;
   }
   reply.lane_time = provisional ? std::nullopt : std::optional(job.spent());
   reply.provisional = provisional;
@@ -505,8 +506,14 @@ void HostRole::Reply(Time now, const Job::Origin& origin, frame::Reply& reply) {
   const bool first = !run.answered();
   run.latest.Keep(reply);
   if (run.answered()) run.load = write_.load;
-  for (size_t index = 1; index < run.copies.size(); ++index) ReplyOnce(now, run.copies[index], first, reply);
-  ReplyOnce(now, run.copies.front(), first, reply);
+  const auto send = [&](const Runs::Copy& copy) {
+    // Only a link's first answer of a write carries the load.
+    if (run.answered())
+      std::exchange(write_.told, copy.link) == copy.link ? reply.load.reset() : void(reply.load = *run.load);
+    ReplyOnce(now, copy, first, reply);
+  };
+  for (size_t index = 1; index < run.copies.size(); ++index) send(run.copies[index]);
+  send(run.copies.front());
   if (!reply.provisional) runs_.End(run);
 }
 

@@ -59,7 +59,7 @@ Five members mattered only to an explanation, and `Aim` no longer keeps them up 
 - **That instructions tell the cost.** On a real process that shared its core, `HostRole::Reply` had 108 instructions and took 610 ns. Half of that was one atomic increment, which waits for all earlier stores, and those had missed the cache.
   A third was the look at a bucket and its chain. The last row removes both, and gains 40 instructions.
 - **That leaving out a repeated load changes no decision.** We sent it only with a link's first answer of a write, which left 0.01 loads a request for 1.14. The host gained nothing in this benchmark, which encodes nothing; the gain is the codec's and the matcher's.
-  But seven of the nine scenarios took another course, probably because the simulator delivers a write's replies at different times, and each load was dated by its arrival. Three of 1,657 simulation tests then failed, so it was left out:
+  But seven of the nine scenarios took another course, probably because the simulator delivers a write's replies at different times, and each load was dated by its arrival. Three of 1,657 simulation tests then failed, so it was left out. It is at 9beac51d. The three were:
 
   | test | how |
   | --- | --- |

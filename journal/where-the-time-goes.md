@@ -4,6 +4,18 @@
 The machine has 32 virtual cores of an AMD EPYC, and runs nothing else. Each cell is the range of three runs. *Before* is ca5330c5, and *after* is 44850c56, with [fixed frames](fixed-frames.md) and a faster
 [gateway](gateway-speed.md), [matcher](matcher-speed.md) and [host](host-speed.md). *Ported* is faa6d14f, in between, which took turns with *before*. *After* ran later, on another such machine.
 
+## The clean rate
+
+Three runs of each, in turn, with 0.4% stolen at most. None was late.
+
+| | requests a second | share | refused | µs: caller; routers; host | in and back, p99 |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 252,000 | 0.999 | 9,790, all in its first second; 0; 0 | 13; 34–36; 32 | 13–15 ms |
+| 1f5f36fd | 252,000 | 0.999 | 0 | 5–6; 20–23; 14–15 | 11 ms |
+| 1f5f36fd | **315,000** | 0.999 | 0 | 5; 19–21; 13–14 | 11 ms |
+
+378,000 is not clean, below. Its share is as good, so its refusals may all be of the first second too. We did not look.
+
 ## The table
 
 | | before | ported | before | after | after | the limit |

@@ -116,6 +116,9 @@ class ServiceFleet(ByHand):
         self.start_coordinator("--policy", self.folder / "policy.toml")
         for number in range(2):
             self.start_role(f"matcher{number}", "matcher", "--listen", f"{self.ip}:741{number}")
+        # A host that moves to a matcher which came late can run a request twice, and the tests count calls.
+        for number in range(2):
+            self.await_log(f"matcher{number}", "ready\n")
         self.add_gateway(0, *gateway_flags)
 
     def start_role(self, name: str, role: str, *flags: object) -> None:

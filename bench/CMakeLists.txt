@@ -10,6 +10,10 @@ target_link_libraries(tariff-bench PRIVATE tariff_control tariff_frame tariff_ga
 add_subdirectory(forwarding)
 add_subdirectory(store)
 add_subdirectory(bare_host)
-add_subdirectory(host_role)
-add_subdirectory(scheduler_cost)
-add_subdirectory(gateway_role)
+
+# These count allocations with an operator new of their own, as the sanitizers do.
+if(NOT TARIFF_SANITIZE)
+  add_subdirectory(gateway_role)
+  add_subdirectory(host_role)
+  add_subdirectory(scheduler_cost)
+endif()

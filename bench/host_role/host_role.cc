@@ -44,6 +44,8 @@ struct Options {
   int lanes = 8;
   double speed = 40;
   int deadline_ms = 50;
+  int turn_us = 0;
+  bool score = false;
   size_t payload_bytes = 0;
   size_t answer_bytes = 0;
 };
@@ -115,7 +117,8 @@ class Bench final : private Network {
 
   Options options_;
   SnapshotPtr snapshot_;
-  IdleRanker ranker_;
+  IdleRanker idle_ranker_;
+  fennel::Ranker scoring_ranker_;
   fennel::EmulatedHost host_;
   std::vector<v1::RankRequest> requests_{kWorks};
   std::vector<frame::Work> works_{kWorks};
@@ -145,9 +148,9 @@ fennel::Hardware Bench::HardwareOf(const Options& options) {
 
 Bench::Bench(const Options& options)
     : options_(options),
-      ranker_(options.answer_bytes),
+      idle_ranker_(options.answer_bytes),
       host_({.region = "east", .hardware = "card", .matchers = {"matcher:1"}}, HardwareOf(options), *this,
-            ranker_, nullptr) {
+            options.score ? static_cast<Ranker&>(scoring_ranker_) : idle_ranker_, nullptr) {
   const std::string speed = std::to_string(options.speed);
   const lab::Scenario scenario =
       lab::ParseScenario("seed = 1\nduration_s = 100\ndeadline_ms = " + std::to_string(options.deadline_ms) +
@@ -234,6 +237,10 @@ void Bench::SendFrame(LinkId /*link*/, frame::AnyConst frame) {
   counts_.loads += reply.load ? 1 : 0;
   counts_.refused += reply.outcome.answer ? 0 : 1;
   ended_ += reply.provisional ? 0 : 1;
+  if (options_.score && reply.outcome.answer) {
+    for (size_t rank = 0; rank < reply.outcome.answer->items.size(); ++rank)
+      Absorb(digest_, reply.outcome.answer->items[rank]);
+  }
   Absorb(digest_, Stamp(now_) + (reply.id << 24) + reply.depth + std::bit_cast<uint32_t>(backlog_.amount));
 }
 
@@ -247,7 +254,8 @@ void Bench::RunUntil(Time until) {
 }
 
 void Bench::Play(int requests) {
-  const Duration turn = Rhythm::For(snapshot_->deadline()).batch;
+  const Duration turn =
+      options_.turn_us > 0 ? Duration(options_.turn_us) : Rhythm::For(snapshot_->deadline()).batch;
   const float deadline_ms = Millis(snapshot_->deadline());
   const double lanes = options_.lanes * snapshot_->policy().host_budget();
   const Compute horizon{kHorizon * deadline_ms * static_cast<float>(lanes)};
@@ -287,6 +295,8 @@ int main(int argc, char** argv) try {
   app.add_option("--lanes", options.lanes)->check(CLI::Range(1, 256));
   app.add_option("--speed", options.speed)->check(CLI::PositiveNumber);
   app.add_option("--deadline-ms", options.deadline_ms)->check(CLI::Range(10, 10'000));
+  app.add_option("--turn-us", options.turn_us, "Between a matcher's writes; 0 for the longest that it waits");
+  app.add_flag("--score", options.score, "With the stand-in ranker, in place of one that does nothing");
   app.add_option("--payload-bytes", options.payload_bytes, "Of a request");
   app.add_option("--answer-bytes", options.answer_bytes, "Of an answer's payload");
   CLI11_PARSE(app, argc, argv);

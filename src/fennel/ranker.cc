@@ -8,6 +8,7 @@
 #include "fennel/catalog.h"
 #include "fennel/quality_table.h"
 #include "tariff/host/most_items.h"
+#include "tariff/mesh/pooled.h"
 
 namespace fennel {
 namespace {
@@ -16,43 +17,50 @@ tariff::Ranked Answer(const Candidates& candidates, std::span<const Key> scored)
   std::array<Key, kAnswerItems> room;
   const std::span<const Key> best = Best(scored, room);
   tariff::Ranked ranked;
-  ranked.items.resize(best.size());
-  std::ranges::transform(best, ranked.items.begin(), Position);
+  ranked.items.reserve(best.size());
+  for (const Key key : best) ranked.items.push_back(Position(key));
   ranked.quality = static_cast<float>(candidates.Quality(best));
   const auto add_score = [](float sum, Key key) { return sum + static_cast<float>(key) / kMaxCandidates; };
   ranked.score = std::accumulate(best.begin(), best.end(), 0.F, add_score) / kAnswerItems;
   return ranked;
 }
 
-// Room for one ranking's keys. Each thread keeps what its rankings give back, since the allocator is slow at
-// this size.
-class KeyStore {
+// One stage's keys.
+class Keys {
  public:
-  KeyStore() = default;
-  KeyStore(const KeyStore&) = delete;
-  KeyStore& operator=(const KeyStore&) = delete;
-  ~KeyStore() {
-    if (!keys_.empty() && spare_.size() < kMostSpare) spare_.push_back(std::move(keys_));
-  }
+  Keys() = default;
+  Keys(const Keys&) = delete;
+  Keys& operator=(const Keys&) = delete;
+  ~Keys() { Free(); }
 
-  // Its keys are stale, and those that it gave before are gone.
-  std::span<Key> Take(size_t count) {
-    if (keys_.empty() && !spare_.empty()) {
-      keys_ = std::move(spare_.back());
-      spare_.pop_back();
-    }
-    if (keys_.size() < count) keys_.resize(count);
-    return std::span(keys_).first(count);
+  // The keys that it had are gone, and the new ones are stale.
+  std::span<Key> Renew(size_t count) {
+    Free();
+    if (count > 0) keys_ = {static_cast<Key*>(tariff::Pooled::operator new(count * sizeof(Key))), count};
+    return keys_;
   }
+  std::span<Key> all() const { return keys_; }
 
  private:
-  static constexpr size_t kMostSpare = 256;
-  static inline thread_local std::vector<std::vector<Key>> spare_;
+  void Free() {
+    if (!keys_.empty()) tariff::Pooled::operator delete(keys_.data(), keys_.size_bytes());
+    keys_ = {};
+  }
 
-  std::vector<Key> keys_;
+  std::span<Key> keys_;
 };
 
-class ScoredRanking final : public Ranking {
+// Whether every depth scores so many items, if it has this scorer at that stage.
+bool IsAlwaysWhole(const tariff::Catalog& catalog, int place, tariff::Stage stage) {
+  for (const tariff::StageNode& other : catalog.stage_tree()) {
+    if (other.place > place) break;
+    if (other.place == place && other.stage.scorer == stage.scorer && other.stage.items != stage.items)
+      return false;
+  }
+  return true;
+}
+
+class ScoredRanking final : public Ranking, public tariff::Pooled {
  public:
   ScoredRanking(const tariff::v1::RankRequest& request, const Subject& subject, const Features& features,
                 const tariff::Catalog& catalog)
@@ -63,12 +71,14 @@ class ScoredRanking final : public Ranking {
 
   void Open(const tariff::Depth& depth, int stage) override {
     scorers_[stage] = Identify(depth.stages[stage].scorer);
-    const int items = std::min(tariff::MostItems(catalog(), depth, stage), kMaxCandidates);
-    if (stage == 0) {
-      keys_[0] = candidate_keys_.Take(items);
-    } else {
-      keys_[stage] = kept_[stage] = Best(Scored(depth, stage - 1), items);
-    }
+    const bool whole = stage > 0 && IsAlwaysWhole(catalog(), stage, depth.stages[stage]);
+    const size_t items = std::min(
+        whole ? depth.stages[stage].items : tariff::MostItems(catalog(), depth, stage), kMaxCandidates);
+    if (stage == 0) return void(keys_[0].Renew(items));
+    const std::span<const Key> scored = Scored(depth, stage - 1);
+    const std::span<Key> kept = keys_[stage].Renew(std::min(items, scored.size()));
+    // The order of a stage's items matters only to a depth that scores some of them.
+    whole ? BestUnsorted(scored, kept) : Best(scored, kept);
   }
 
   std::vector<uint64_t> Kept(const tariff::Depth& depth, int stage) override {
@@ -82,19 +92,18 @@ class ScoredRanking final : public Ranking {
     if (stage < 1 || std::ranges::any_of(kept, [](uint64_t item) { return item >= kMaxCandidates; }))
       return absl::OutOfRangeError("only a later stage can be resumed, on items of the retrieval list");
     scorers_[stage] = Identify(depth.stages[stage].scorer);
-    kept_[stage].resize(kept.size());
-    std::ranges::transform(kept, kept_[stage].begin(), [](uint64_t item) { return ~static_cast<Key>(item); });
-    keys_[stage] = kept_[stage];
+    std::ranges::transform(kept, keys_[stage].Renew(kept.size()).begin(),
+                           [](uint64_t item) { return ~static_cast<Key>(item); });
     return absl::OkStatus();
   }
 
   absl::Status Score(int stage, int begin, int end) override {
     const std::optional<ScorerId> scorer = scorers_[stage];
     if (!scorer) return absl::UnimplementedError("Fennel's ranker does not have this scorer");
-    if (static_cast<size_t>(end) > keys_[stage].size()) {
-      return absl::OutOfRangeError(absl::StrFormat("stage %d has only %d items", stage, keys_[stage].size()));
-    }
-    const std::span<Key> keys = keys_[stage].subspan(begin, end - begin);
+    const std::span<Key> all = keys_[stage].all();
+    if (static_cast<size_t>(end) > all.size())
+      return absl::OutOfRangeError(absl::StrFormat("stage %d has only %d items", stage, all.size()));
+    const std::span<Key> keys = all.subspan(begin, end - begin);
     if (stage == 0) {
       candidates_.ScoreRange(*scorer, begin, keys);
     } else {
@@ -105,27 +114,25 @@ class ScoredRanking final : public Ranking {
 
   tariff::Ranked Conclude(const tariff::Depth& depth) override {
     tariff::Ranked ranked = Answer(candidates_, Scored(depth, depth.stages.size() - 1));
-    ranked.payload = proof_;
+    if (!proof_.empty()) ranked.payload = proof_;
     if (!reports_quality_) ranked.quality.reset();
     return ranked;
   }
 
  private:
   std::span<const Key> Scored(const tariff::Depth& depth, size_t stage) const {
-    return keys_[stage].first(std::min<size_t>(depth.stages[stage].items, keys_[stage].size()));
+    const std::span<const Key> all = keys_[stage].all();
+    return all.first(std::min<size_t>(depth.stages[stage].items, all.size()));
   }
 
   Candidates candidates_;
   std::string proof_;
   bool reports_quality_;
   std::array<std::optional<ScorerId>, tariff::kMaxStages> scorers_;
-  // The first stage's are in `candidate_keys_`, and the others' in `kept_`.
-  std::array<std::span<Key>, tariff::kMaxStages> keys_;
-  KeyStore candidate_keys_;
-  std::array<std::vector<Key>, tariff::kMaxStages> kept_;
+  std::array<Keys, tariff::kMaxStages> keys_;
 };
 
-class SkippedRanking final : public Ranking {
+class SkippedRanking final : public Ranking, public tariff::Pooled {
  public:
   SkippedRanking(const tariff::v1::RankRequest& request, const Subject& subject, const Features& features,
                  const tariff::Catalog& catalog)

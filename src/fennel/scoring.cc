@@ -27,12 +27,17 @@ constexpr std::array<int32_t, kScorerCount> kSigma = {20, 11, 6, 2};
   return (std::bit_cast<int32_t>(static_cast<float>(x)) >> 15) - (127 << 8);
 }
 
-[[gnu::always_inline]] inline uint64_t Hash(Terms terms, int32_t position) {
-  uint64_t x = terms.seed + static_cast<uint64_t>(position + 1) * Random::kGolden;
-  // Random::Mix, spelt out because GCC does not inline across targets.
+// Random::Mix, spelt out for vectors too, and because GCC does not inline across targets.
+[[gnu::always_inline]] inline void Mix(auto& x) {
   x = (x ^ (x >> 30)) * 0xBF58476D1CE4E5B9;
   x = (x ^ (x >> 27)) * 0x94D049BB133111EB;
-  return x ^ (x >> 31);
+  x ^= x >> 31;
+}
+
+[[gnu::always_inline]] inline uint64_t Hash(Terms terms, int32_t position) {
+  uint64_t hash = terms.seed + static_cast<uint64_t>(position + 1) * Random::kGolden;
+  Mix(hash);
+  return hash;
 }
 
 [[gnu::always_inline]] inline int32_t Relevance(Terms terms, uint64_t hash, int32_t position) {
@@ -47,15 +52,6 @@ constexpr std::array<int32_t, kScorerCount> kSigma = {20, 11, 6, 2};
   return score * kMaxCandidates + (kMaxCandidates - 1 - position);
 }
 
-[[gnu::always_inline]] inline void ScoreFrom(Terms terms, int scorer, int32_t sigma, int first, Key* keys,
-                                             int count) {
-  for (int i = 0; i < count; ++i) keys[i] = Score(terms, scorer, sigma, first + i);
-}
-
-[[gnu::always_inline]] inline void ScoreAgain(Terms terms, int scorer, int32_t sigma, Key* keys, int count) {
-  for (int i = 0; i < count; ++i) keys[i] = Score(terms, scorer, sigma, ~keys[i] & (kMaxCandidates - 1));
-}
-
 // The widest vectors hold this many keys.
 constexpr int kBlock = 16;
 
@@ -64,47 +60,163 @@ using Keys4 = Key __attribute__((vector_size(4 * sizeof(Key))));
 using Keys8 = Key __attribute__((vector_size(8 * sizeof(Key))));
 using Keys16 = Key __attribute__((vector_size(kBlock * sizeof(Key))));
 
+constexpr std::array<Key, kBlock> kPlaces = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+
+template <class Number, size_t kBytes>
+struct AsWide {
+  // NOLINTNEXTLINE(modernize-use-using): GCC drops the attribute from a dependent alias
+  typedef Number Type __attribute__((vector_size(kBytes)));
+};
+
+// Score, for a vector of positions. Hashes are twice as wide as keys, so those of the even and the odd
+// places lie in a vector each. Vectors pass by reference, since a function without a target cannot take them.
+template <class Vector>
+struct Block {
+  static constexpr int kWidth = sizeof(Vector) / sizeof(Key);
+  using Hashes = typename AsWide<uint64_t, sizeof(Vector)>::Type;
+  using Floats = typename AsWide<float, sizeof(Vector)>::Type;
+  static constexpr uint64_t kLowHalf = 0xffffffff;
+  static_assert(std::endian::native == std::endian::little);
+
+  [[gnu::always_inline]] void MoveTo(Terms terms, const Vector& to) {
+    positions = to;
+    const auto pairs = reinterpret_cast<Hashes>(positions + 1);
+    even = terms.seed + (pairs & kLowHalf) * Random::kGolden;
+    odd = terms.seed + (pairs >> 32) * Random::kGolden;
+  }
+  [[gnu::always_inline]] void MoveOn(int by) {
+    positions += by;
+    even += static_cast<uint64_t>(by) * Random::kGolden;
+    odd += static_cast<uint64_t>(by) * Random::kGolden;
+  }
+  [[gnu::always_inline]] void Score(Terms terms, int scorer, int32_t sigma, Key* keys) const {
+    Hashes first = even;
+    Hashes second = odd;
+    Mix(first);
+    Mix(second);
+    const auto low = reinterpret_cast<Vector>((first & kLowHalf) | (second << 32));
+    const int shift = 16 + 12 * scorer;
+    const auto errors = reinterpret_cast<Vector>(((first >> shift) & kLowHalf) | (second >> shift << 32));
+    Vector luck = (low & 0xffff) + 1;
+    Vector place = positions + 64;
+    Lg(luck);
+    Lg(place);
+    const Vector relevance = 4096 - luck - ((terms.narrowness * (place - 1536)) >> 7);
+    const Vector score = relevance + ((((errors & 0xfff) - 2048) * (terms.noise * sigma)) >> 12);
+    const Vector scored = score * kMaxCandidates + (kMaxCandidates - 1 - positions);
+    std::memcpy(keys, &scored, sizeof scored);
+  }
+  [[gnu::always_inline]] static void Lg(Vector& x) {
+    x = (reinterpret_cast<Vector>(__builtin_convertvector(x, Floats)) >> 15) - (127 << 8);
+  }
+
+  Vector positions;
+  // Before they are mixed.
+  Hashes even;
+  Hashes odd;
+};
+
+// In both of these the last vector overlaps the one before it.
+template <class Vector>
+[[gnu::always_inline]] inline void ScoreFrom(Terms terms, int scorer, int32_t sigma, int first, Key* keys,
+                                             int count) {
+  const int last = count - Block<Vector>::kWidth;
+  for (int i = 0; last < 0 && i < count; ++i) keys[i] = Score(terms, scorer, sigma, first + i);
+  if (last < 0) return;
+  Vector places;
+  std::memcpy(&places, kPlaces.data(), sizeof places);
+  Block<Vector> block;
+  block.MoveTo(terms, places + first);
+  int done = 0;
+  for (; done < last; done += block.kWidth, block.MoveOn(block.kWidth))
+    block.Score(terms, scorer, sigma, keys + done);
+  block.MoveOn(last - done);
+  block.Score(terms, scorer, sigma, keys + last);
+}
+
+template <class Vector>
+[[gnu::always_inline]] inline void ScoreAgain(Terms terms, int scorer, int32_t sigma, Key* keys, int count) {
+  const int last = count - Block<Vector>::kWidth;
+  for (int i = 0; last < 0 && i < count; ++i)
+    keys[i] = Score(terms, scorer, sigma, ~keys[i] & (kMaxCandidates - 1));
+  if (last < 0) return;
+  // Read after the store that it overlaps, it would wait for that.
+  Vector at_end;
+  std::memcpy(&at_end, keys + last, sizeof at_end);
+  for (int done = 0; done < count; done += Block<Vector>::kWidth) {
+    Vector some = at_end;
+    if (done < last) std::memcpy(&some, keys + done, sizeof some);
+    Block<Vector> block;
+    block.MoveTo(terms, ~some & (kMaxCandidates - 1));
+    block.Score(terms, scorer, sigma, keys + std::min(done, last));
+  }
+}
+
+// There is a vector of keys at least.
 template <class Vector>
 [[gnu::always_inline]] inline int CountAbove(const Key* keys, int count, Key bar) {
   constexpr int kWidth = sizeof(Vector) / sizeof(Key);
   Vector sums{};
+  Vector some;
   int done = 0;
-  for (Vector some; done + kWidth <= count; done += kWidth) {
+  for (; done + kWidth < count; done += kWidth) {
     std::memcpy(&some, keys + done, sizeof some);
     sums -= some > bar;
   }
+  Vector places;
+  std::memcpy(&places, kPlaces.data(), sizeof places);
+  std::memcpy(&some, keys + count - kWidth, sizeof some);
+  sums -= (some > bar) & (places + (count - kWidth) >= done);
   std::array<Keys4, kWidth / 4> parts;
   std::memcpy(parts.data(), &sums, sizeof sums);
   Keys4 sum{};
 #pragma GCC unroll 4
   for (const Keys4 part : parts) sum += part;
-  int above = sum[0] + sum[1] + sum[2] + sum[3];
-  for (; done < count; ++done) above += keys[done] > bar ? 1 : 0;
-  return above;
+  return sum[0] + sum[1] + sum[2] + sum[3];
 }
 
-// A bar that at least `least` keys and at most `most` are above. Counting has no branch to mispredict,
-// which makes bisection several times faster than a quickselect.
+// At least the wanted number of keys are above `low`, and fewer above `high`.
+struct Bars {
+  Key low = 0;
+  Key high = 0;
+  int above_low = 0;
+};
+
+// Every key is above the low one.
 template <class Vector>
-[[gnu::always_inline]] inline Key FindBar(const Key* keys, int count, int least, int most) {
-  Key low = std::numeric_limits<Key>::max();
-  Key high = std::numeric_limits<Key>::min();
-  for (int i = 0; i < count; ++i) {
-    low = keys[i] < low ? keys[i] : low;
-    high = keys[i] > high ? keys[i] : high;
+[[gnu::always_inline]] inline Bars OuterBars(const Key* keys, int count) {
+  constexpr int kWidth = sizeof(Vector) / sizeof(Key);
+  Vector low;
+  std::memcpy(&low, keys + count - kWidth, sizeof low);
+  Vector high = low;
+  for (int done = 0; done + kWidth < count; done += kWidth) {
+    Vector some;
+    std::memcpy(&some, keys + done, sizeof some);
+    low = some < low ? some : low;
+    high = some > high ? some : high;
   }
-  --low;
-  for (int above_low = count; above_low > most;) {
-    const Key middle = static_cast<Key>((int64_t{low} + high) / 2);
+  Bars bars{low[0], high[0], count};
+#pragma GCC unroll 16
+  for (int place = 1; place < kWidth; ++place) {
+    bars.low = low[place] < bars.low ? low[place] : bars.low;
+    bars.high = high[place] > bars.high ? high[place] : bars.high;
+  }
+  --bars.low;
+  return bars;
+}
+
+// Until from `least` to `most` keys are above the low bar. Counting has no branch to mispredict, which makes
+// bisection several times faster than a quickselect.
+template <class Vector>
+[[gnu::always_inline]] inline void Narrow(const Key* keys, int count, int least, int most, Bars& bars) {
+  while (bars.above_low > most) {
+    const Key middle = static_cast<Key>((int64_t{bars.low} + bars.high) >> 1);
     const int above = CountAbove<Vector>(keys, count, middle);
-    if (above < least) {
-      high = middle;
-    } else {
-      low = middle;
-      above_low = above;
-    }
+    const int enough = (least - 1 - above) >> 31;
+    bars.low = (middle & enough) | (bars.low & ~enough);
+    bars.high = (bars.high & enough) | (middle & ~enough);
+    bars.above_low = (above & enough) | (bars.above_low & ~enough);
   }
-  return low;
 }
 
 // How many of the keys are greater than each of them. Both lists have room to the end of their last row.
@@ -154,32 +266,36 @@ template <class Vector>
   return bar - 1;
 }
 
-// Copies the keys that are above the bar, and returns how many. `kept` has room for a block more.
-[[gnu::always_inline]] inline int KeepAbove(const Key* keys, int count, Key bar, Key* kept) {
+// Copies the keys that are above the bar, and returns how many. It may stop once they are more than `most`.
+// `kept` has room for a block more than that.
+[[gnu::always_inline]] inline int KeepAbove(const Key* keys, int count, Key bar, Key* kept, int most) {
   int found = 0;
-  for (int i = 0; i < count; ++i) {
+  for (int i = 0; i < count && found <= most; ++i) {
     kept[found] = keys[i];
     found += keys[i] > bar ? 1 : 0;
   }
   return found;
 }
 
-// Fills `best` with the greatest keys, greatest first. There are at least as many.
+// Both fill `best` with the greatest keys, of which there are at least as many. This one sorts them.
 template <class Vector, auto kKeepAbove>
 [[gnu::always_inline]] inline void Select(std::span<const Key> keys, std::span<Key> best) {
   const int size = static_cast<int>(keys.size());
   const int count = static_cast<int>(best.size());
   // Finding exactly `count` would take many more passes than sorting a few extra does.
   const int most = (count + kBlock + kRow - 1) & -kRow;
-  const bool by_columns = count <= kBlock && size >= kRow;
-  Key bar = by_columns ? BarOfColumns<Vector>(keys.data(), size, count) : 0;
-  if (!by_columns || CountAbove<Vector>(keys.data(), size, bar) > most)
-    bar = FindBar<Vector>(keys.data(), size, count, most);
   absl::FixedArray<Key, 512> scratch(3 * most + kRow);
   Key* const ranks = scratch.data();
   Key* const sorted = ranks + most;
   Key* const kept = sorted + most;
-  const int found = kKeepAbove(keys.data(), size, bar, kept);
+  Key bar = std::numeric_limits<Key>::min();
+  if (count <= kBlock && size > most) bar = BarOfColumns<Vector>(keys.data(), size, count);
+  int found = kKeepAbove(keys.data(), size, bar, kept, most);
+  if (found > most) {
+    Bars bars = OuterBars<Vector>(keys.data(), size);
+    Narrow<Vector>(keys.data(), size, count, most, bars);
+    found = kKeepAbove(keys.data(), size, bars.low, kept, most);
+  }
   std::fill_n(kept + found, kRow, bar);
   // Each key goes to the index that says how many are greater.
   Rank<Vector>(kept, found, ranks);
@@ -187,33 +303,59 @@ template <class Vector, auto kKeepAbove>
   std::copy_n(sorted, count, best.begin());
 }
 
+template <class Vector, auto kKeepAbove>
+[[gnu::always_inline]] inline void SelectUnsorted(std::span<const Key> keys, std::span<Key> best) {
+  const Key* list = keys.data();
+  int size = static_cast<int>(keys.size());
+  const int count = static_cast<int>(best.size());
+  const int most = 2 * count;
+  absl::FixedArray<Key, 512> scratch(most + count + 2 * kBlock);
+  Bars bars = OuterBars<Vector>(list, size);
+  // The last passes are over the few keys that are left.
+  if (size > 2 * most) {
+    Narrow<Vector>(list, size, count, most, bars);
+    size = kKeepAbove(list, size, bars.low, scratch.data(), most);
+    list = scratch.data();
+  }
+  Narrow<Vector>(list, size, count, count, bars);
+  Key* const kept = scratch.data() + most + kBlock;
+  kKeepAbove(list, size, bars.low, kept, count);
+  std::copy_n(kept, count, best.begin());
+}
+
 // The loops above, built for one instruction set.
 struct Kernels {
   void (*score_from)(Terms terms, int scorer, int32_t sigma, int first, Key* keys, int count);
   void (*score_again)(Terms terms, int scorer, int32_t sigma, Key* keys, int count);
   void (*select)(std::span<const Key> keys, std::span<Key> best);
+  // For a block of keys at least.
+  void (*select_unsorted)(std::span<const Key> keys, std::span<Key> best);
 };
 
 // NOLINTBEGIN(bugprone-macro-parentheses): attributes cannot be put in them.
 #define FENNEL_KERNELS(name, attributes, Vector, keep_above)                                            \
   attributes void name##From(Terms terms, int scorer, int32_t sigma, int first, Key* keys, int count) { \
-    ScoreFrom(terms, scorer, sigma, first, keys, count);                                                \
+    ScoreFrom<Vector>(terms, scorer, sigma, first, keys, count);                                        \
   }                                                                                                     \
   attributes void name##Again(Terms terms, int scorer, int32_t sigma, Key* keys, int count) {           \
-    ScoreAgain(terms, scorer, sigma, keys, count);                                                      \
+    ScoreAgain<Vector>(terms, scorer, sigma, keys, count);                                              \
   }                                                                                                     \
   attributes void name##Select(std::span<const Key> keys, std::span<Key> best) {                        \
     Select<Vector, keep_above>(keys, best);                                                             \
   }                                                                                                     \
-  constexpr Kernels k##name { name##From, name##Again, name##Select }
+  attributes void name##SelectUnsorted(std::span<const Key> keys, std::span<Key> best) {                \
+    SelectUnsorted<Vector, keep_above>(keys, best);                                                     \
+  }                                                                                                     \
+  constexpr Kernels k##name { name##From, name##Again, name##Select, name##SelectUnsorted }
 // NOLINTEND(bugprone-macro-parentheses)
 
 FENNEL_KERNELS(Plain, , Keys4, KeepAbove);
 
 #if defined(__x86_64__)
-[[gnu::target("avx512f,popcnt")]] int CompressAbove(const Key* keys, int count, Key bar, Key* kept) {
+[[gnu::target("avx512f,popcnt")]] int CompressAbove(const Key* keys, int count, Key bar, Key* kept,
+                                                    int most) {
   int found = 0;
-  for (int first = 0; first < count; first += kBlock) {
+  for (int first = 0; first < count && found <= most; first += kBlock) {
     const auto present = static_cast<__mmask16>((1 << std::min(count - first, kBlock)) - 1);
     const __m512i block = _mm512_maskz_loadu_epi32(present, keys + first);
     const __mmask16 above = _mm512_mask_cmpgt_epi32_mask(present, block, _mm512_set1_epi32(bar));
@@ -223,7 +365,32 @@ FENNEL_KERNELS(Plain, , Keys4, KeepAbove);
   return found;
 }
 
-FENNEL_KERNELS(Avx2, [[gnu::target("avx2")]], Keys8, KeepAbove);
+// For each set of eight places, a byte for each of its members in order.
+constexpr std::array<uint64_t, 256> kMembers = [] {
+  std::array<uint64_t, 256> members{};
+  for (size_t set = 0; set < members.size(); ++set) {
+    for (int place = 7; place >= 0; --place)
+      members[set] = (set >> place & 1) != 0 ? members[set] << 8 | place : members[set];
+  }
+  return members;
+}();
+
+[[gnu::target("avx2,popcnt")]] int PermuteAbove(const Key* keys, int count, Key bar, Key* kept, int most) {
+  int found = 0;
+  int first = 0;
+  for (; first + 8 <= count && found <= most; first += 8) {
+    const __m256i block = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(keys + first));
+    const int above =
+        _mm256_movemask_ps(_mm256_castsi256_ps(_mm256_cmpgt_epi32(block, _mm256_set1_epi32(bar))));
+    const __m256i members = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(static_cast<int64_t>(kMembers[above])));
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(kept + found),
+                        _mm256_permutevar8x32_epi32(block, members));
+    found += __builtin_popcount(above);
+  }
+  return found + KeepAbove(keys + first, count - first, bar, kept + found, most - found);
+}
+
+FENNEL_KERNELS(Avx2, [[gnu::target("avx2")]], Keys8, PermuteAbove);
 FENNEL_KERNELS(Avx512, [[gnu::target("avx512f,avx512dq,avx512vl,avx512bw")]], Keys16, CompressAbove);
 #endif
 
@@ -280,6 +447,12 @@ double Candidates::Quality(std::span<const Key> answer) const {
 std::span<Key> Best(std::span<const Key> keys, std::span<Key> best) {
   best = best.first(std::min(best.size(), keys.size()));
   if (!best.empty()) Widest().select(keys, best);
+  return best;
+}
+
+std::span<Key> BestUnsorted(std::span<const Key> keys, std::span<Key> best) {
+  if (best.size() < kBlock || best.size() >= keys.size()) return Best(keys, best);
+  Widest().select_unsorted(keys, best);
   return best;
 }
 

@@ -47,5 +47,7 @@ double RankWeight(size_t rank);
 std::vector<Key> Best(std::span<const Key> keys, int count);
 // Puts as many of them into `best` as it holds, and returns that part of it.
 std::span<Key> Best(std::span<const Key> keys, std::span<Key> best);
+// The same keys in any order, which is quicker.
+std::span<Key> BestUnsorted(std::span<const Key> keys, std::span<Key> best);
 
 }  // namespace fennel

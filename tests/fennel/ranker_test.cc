@@ -72,9 +72,13 @@ TEST(FennelRanker, BestAgreesWithSorting) {
     }
     const int count = static_cast<int>(random.Next() % 400);
     const std::vector<Key> best = Best(keys, count);
+    std::vector<Key> unsorted(count);
+    unsorted.resize(BestUnsorted(keys, unsorted).size());
+    std::ranges::sort(unsorted, std::greater());
     std::ranges::sort(keys, std::greater());
     keys.resize(std::min<size_t>(count, keys.size()));
     ASSERT_EQ(best, keys);
+    ASSERT_EQ(unsorted, keys);
   }
 }
 
@@ -93,6 +97,20 @@ TEST(FennelRanker, AStageMayGrowAndEarlierDepthsStillConclude) {
     EXPECT_EQ(ranking->Conclude(depth(name)).items, Rank(7, features, Depths()[*FindDepth(name)]).items)
         << name;
   }
+}
+
+TEST(FennelRanker, ALaterStageThatIsCutShortHasTheBestItems) {
+  tariff::wire::Policy policy;
+  for (const char* name : {"light", "large"}) policy.add_scorers()->set_name(name);
+  AddDepth(policy, "few", {{"light", 500}, {"large", 20}});
+  AddDepth(policy, "many", {{"light", 500}, {"large", 100}});
+  const tariff::Catalog catalog(policy);
+  const Features features{100, 255, 1};
+  const auto ranking = *Ranker().Begin(Request(9, features), catalog);
+  tariff::Random random(3);
+  ScoreInPieces(*ranking, catalog.depths()[1], random);
+  EXPECT_EQ(ranking->Conclude(catalog.depths()[0]).items,
+            Rank(9, features, {"few", 500, "large", false, {{kLight, 500}, {kLarge, 20}}}).items);
 }
 
 TEST(FennelRanker, ServesAnyCatalogOfItsScorers) {

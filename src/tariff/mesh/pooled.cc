@@ -13,10 +13,10 @@ namespace tariff {
 namespace {
 
 constexpr size_t kStep = 64;
-constexpr size_t kLargest = 8 << 10;
+constexpr size_t kLargest = 16 << 10;
 constexpr size_t kPrefetchedBytes = 1 << 10;
-// About what a thread has in flight at half a million requests a second.
-constexpr size_t kMostKept = 4 << 20;
+// More than a busy thread has in flight.
+constexpr size_t kMostKept = 16 << 20;
 
 struct Block {
   Block* next;

@@ -52,8 +52,10 @@ struct Options {
 
 // So few stay in the cache, as requests that were just read do.
 constexpr size_t kWorks = 127;
-// The share of a deadline that the routers leave a host.
+// The share of a deadline that the routers leave a host. It varies, so requests do not come in the order of
+// their deadlines.
 constexpr double kTimeLeft = 0.8;
+constexpr double kTimeLeftSpread = 0.02;
 constexpr float kHorizon = 0.78F;
 // The price moves by this share a deadline, for each horizon that the backlog is off its target.
 constexpr float kPriceGain = 0.5F;
@@ -180,7 +182,8 @@ void Bench::MakeWorks(const lab::Scenario& scenario) {
     model.Estimate(request, work.bid.gain, work.bid.item_cost_us).IgnoreError();
     for (const float baseline = work.bid.gain[kBaseline]; float& gain : work.bid.gain) gain -= baseline;
     work.bid.value = static_cast<float>(request.value());
-    work.attempt.time_left = FromSeconds(Seconds(snapshot_->deadline()) * kTimeLeft);
+    work.attempt.time_left =
+        FromSeconds(Seconds(snapshot_->deadline()) * (kTimeLeft - kTimeLeftSpread * random_.Uniform()));
     work.terms.horizon = kHorizon;
     work.terms.hold_after = Duration::zero();
   }

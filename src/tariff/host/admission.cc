@@ -13,6 +13,8 @@ constexpr float kBaselineMemorySeconds = 0.3F;
 // not finished wastes its lane time.
 constexpr float kQueueOverrun = 0.4F;
 constexpr Compute kMostQueueOverrun{4};
+// A sum over the longest queue is right to within this factor, in any order.
+constexpr float kRounding = 1.001F;
 // From this many requests in a period of writes, answers gain by waiting for each other.
 constexpr float kBusyRequests = 2;
 constexpr size_t kMaxJobs = 4096;
@@ -85,14 +87,22 @@ void Scheduler::Refuse(Time now, Job& job, Ledger::Refusal why) {
   Leave(now, job, why.reason);
 }
 
+bool Scheduler::AllBaselinesFit(Time now, const Job& job, bool may_bounce, float duty) const {
+  const Compute needed = jobs_.BaselineLeft(lanes_.Committed(now, true)) * kRounding + kMostQueueOverrun;
+  Duration span = job.due() - now;
+  if (may_bounce) span = std::min(span, Rhythm::For(job.pipeline().deadline()).patience);
+  return needed <= lanes_.ByClock(now, span) * duty && needed <= lanes_.SurelyForBaselines(now, span, needed);
+}
+
 std::optional<Ledger::Refusal> Scheduler::Misfit(Time now, const Job& job, bool may_bounce) {
   if (job.resumed()) return std::nullopt;
+  const float duty = 1 / (1 + (1 / lanes_.Duty(now) - 1) * (1 + kQueueOverrun));
+  if (AllBaselinesFit(now, job, may_bounce, duty)) return std::nullopt;
   // It must fit behind the baselines due before it, and leave those due after it their time.
   Compute needed = lanes_.Committed(now, true) + job.BaselineLeft();
   auto other = jobs_.baselines().begin();
   for (; *other != &job; ++other) needed += (*other)->BaselineLeft();
   Compute room;
-  const float duty = 1 / (1 + (1 / lanes_.Duty(now) - 1) * (1 + kQueueOverrun));
   const Duration prompt = Rhythm::For(job.pipeline().deadline()).patience + FromMillis(needed.amount);
   Time by = may_bounce ? std::min(job.baseline_due(), now + prompt) : job.baseline_due();
   std::optional<Ledger::Refusal> why = Shortfall(now, job, by, needed, room, duty);

@@ -155,7 +155,7 @@ Time StartCalls(Time now, const Workload& work, DeepCalls& deep_calls) {
   work.jobs.Update();
   // Starting baselines makes no call yield.
   const bool preempts = work.preempts && lanes.AnyYields();
-  for (Job* job : work.jobs.baselines()) {
+  for (Job* job : work.jobs.startable()) {
     if (job->one_call() && lanes.AnyIdle() &&
         deep_calls.Take(now, *job, lanes.Duty(now), [&] { return TryRun(now, work, *job); }))
       continue;

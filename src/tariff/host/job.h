@@ -289,6 +289,7 @@ class Job final : public Pooled {
     // The lists that it is in.
     bool changed = false;
     bool baseline = false;
+    bool startable = false;
     bool optional = false;
     bool progressed = false;
   };

@@ -6,23 +6,44 @@
 namespace tariff {
 namespace {
 
+// A search goes over so many entries before it bisects, which mispredicts half of its branches.
+constexpr size_t kNearby = 64;
+constexpr size_t kNearEnd = 8;
+
 // Jobs mostly join a list at its end, and leave it near its start.
-void Insert(std::vector<Job*>& jobs, Job& job) {
-  if (jobs.empty() || jobs.back()->rank() < job.rank()) return jobs.push_back(&job);
-  jobs.insert(std::ranges::upper_bound(jobs, job.rank(), {}, &Job::rank), &job);
+void Insert(SlidingList<Job*>& list, Job& job) {
+  const std::span<Job*> jobs = list.items();
+  size_t index = jobs.size();
+  while (index > 0 && job.rank() < jobs[index - 1]->rank()) {
+    if (--index + kNearEnd > jobs.size()) continue;
+    index = std::ranges::upper_bound(jobs.first(index), job.rank(), {}, &Job::rank) - jobs.begin();
+    break;
+  }
+  list.Insert(index, &job);
 }
 
-void Erase(std::vector<Job*>& jobs, Job& job) {
-  constexpr size_t kShortList = 32;
-  jobs.erase(jobs.size() <= kShortList ? std::find(jobs.begin(), jobs.end(), &job)
-                                       : std::ranges::lower_bound(jobs, job.rank(), {}, &Job::rank));
+void Erase(SlidingList<Job*>& list, Job& job) {
+  const std::span<Job*> jobs = list.items();
+  size_t index = 0;
+  while (index < kNearby && jobs[index] != &job) ++index;
+  if (index == kNearby) index = std::ranges::lower_bound(jobs, job.rank(), {}, &Job::rank) - jobs.begin();
+  list.Erase(index);
+}
+
+// Of the first entry that is not before this rank.
+size_t PlaceOf(std::span<const JobQueue::Optional> entries, const Job::Rank& rank) {
+  if (entries.size() > kNearby)
+    return std::ranges::lower_bound(entries, rank, {}, &JobQueue::Optional::rank) - entries.begin();
+  size_t index = entries.size();
+  while (index > 0 && entries[index - 1].rank >= rank) --index;
+  return index;
 }
 
 }  // namespace
 
 // A lane may still hold one of them.
 JobQueue::~JobQueue() {
-  for (Job* job : all_) std::exchange(job->listing_, {});
+  for (Job* job : all()) std::exchange(job->listing_, {});
 }
 
 void JobQueue::Add(JobPtr owned) {
@@ -51,21 +72,18 @@ JobPtr JobQueue::Remove(Job& job) {
 inline void JobQueue::List(Job& job, bool baseline, bool optional) {
   if (std::exchange(job.listing_.baseline, baseline) != baseline)
     baseline ? Insert(baselines_, job) : Erase(baselines_, job);
+  const bool startable = baseline && (job.MayRun() || job.one_call());
+  if (std::exchange(job.listing_.startable, startable) != startable)
+    startable ? Insert(startable_, job) : Erase(startable_, job);
   if (optional || job.listing_.optional) ListOptional(job, optional);
 }
 
 void JobQueue::ListOptional(Job& job, bool optional) {
   const bool listed = std::exchange(job.listing_.optional, optional);
+  const size_t place = PlaceOf(optional_.items(), job.rank());
+  if (!optional) return optional_.Erase(place);
   const Optional entry{&job, job.rank(), job.Left(), job.spare(), job.standing(), job.MayRun()};
-  if (optional_.empty() || optional_.back().rank < job.rank()) return optional_.push_back(entry);
-  const auto place = std::ranges::lower_bound(optional_, job.rank(), {}, &Optional::rank);
-  if (!optional) {
-    optional_.erase(place);
-  } else if (listed) {
-    *place = entry;
-  } else {
-    optional_.insert(place, entry);
-  }
+  listed ? void(optional_.items()[place] = entry) : optional_.Insert(place, entry);
 }
 
 void JobQueue::ListChanged() {

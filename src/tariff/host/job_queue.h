@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tariff/host/job.h"
+#include "tariff/host/sliding_list.h"
 
 namespace tariff {
 
@@ -35,10 +36,12 @@ class JobQueue {
     if (tally_.changed != nullptr) ListChanged();
   }
 
-  // These three are by deadline.
-  std::span<Job* const> all() const { return all_; }
-  std::span<Job* const> baselines() const { return baselines_; }
-  std::span<const Optional> optional() const { return optional_; }
+  // These four are by deadline.
+  std::span<Job* const> all() const { return all_.items(); }
+  std::span<Job* const> baselines() const { return baselines_.items(); }
+  // The baselines, but for those that only wait for their lanes.
+  std::span<Job* const> startable() const { return startable_.items(); }
+  std::span<const Optional> optional() const { return optional_.items(); }
   // The next of the queued jobs that have come to have a baseline, or to be done or failed. Null if none has.
   Job* TakeProgressed() { return AnyProgressed() ? TakeFirstProgressed() : nullptr; }
   bool AnyProgressed() {
@@ -64,7 +67,7 @@ class JobQueue {
   Compute Sum(Compute other, double running) const {
     if (always_running_ || all_.size() > kFewJobs)
       return other + Compute{static_cast<float>(std::max(running, 0.0))};
-    for (const Job* job : all_) other += (job->*kPart)();
+    for (const Job* job : all()) other += (job->*kPart)();
     return other;
   }
   void ListChanged();
@@ -73,9 +76,10 @@ class JobQueue {
   Job* TakeFirstProgressed();
 
   Job::Tally tally_;
-  std::vector<Job*> all_;
-  std::vector<Job*> baselines_;
-  std::vector<Optional> optional_;
+  SlidingList<Job*> all_;
+  SlidingList<Job*> baselines_;
+  SlidingList<Job*> startable_;
+  SlidingList<Optional> optional_;
   // When they are in order, the earliest deadline comes last.
   std::vector<Job*> progressed_;
   bool progressed_in_order_ = true;

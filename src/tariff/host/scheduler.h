@@ -123,6 +123,8 @@ class Scheduler {
   // are taken to get `duty` of the clock.
   std::optional<Ledger::Refusal> Shortfall(Time now, const Job& job, Time by, Compute needed, Compute& room,
                                            float duty);
+  // Whether all baselines could be done by the first time that Misfit would ask about. It makes no pass.
+  bool AllBaselinesFit(Time now, const Job& job, bool may_bounce, float duty) const;
   // Why the job's baseline does not fit beside the others.
   std::optional<Ledger::Refusal> Misfit(Time now, const Job& job, bool may_bounce);
   void Refuse(Time now, Job& job, Ledger::Refusal why);

@@ -29,10 +29,8 @@ inline bool EmulatedLanes::MayShare(const tariff::Call& call, int items) const {
 }
 
 inline void EmulatedLanes::OnEndsAt(int lane, Time ends) {
-  ends_[lane] = ends;
-  if (ends > next_finish_ || (ends == next_finish_ && lane > next_lane_)) return;
-  next_finish_ = ends;
-  next_lane_ = lane;
+  ends_.Set(lane, ends);
+  quiet_until_.reset();
 }
 
 void EmulatedLanes::Run(Time now, int lane, tariff::Call call) {
@@ -95,25 +93,23 @@ void EmulatedLanes::Interrupt(Time now, int lane) {
 }
 
 Time EmulatedLanes::QuietUntil() const {
+  if (quiet_until_) return *quiet_until_;
   Time until = tariff::kNever;
-  for (size_t lane = 0; lane < ends_.size(); ++lane) {
+  for (int lane = 0; lane < count(); ++lane) {
     if (ends_[lane] < until)
       until = std::min(until, ends_[lane] + (quiet_[lane] == kUnknown ? Duration::zero() : quiet_[lane]));
   }
-  return until;
+  return quiet_until_.emplace(until);
 }
 
 std::optional<EmulatedLanes::Finished> EmulatedLanes::TakeFinished(Time now) {
-  if (next_finish_ > now) return std::nullopt;
-  const int lane = next_lane_;
+  if (NextFinish() > now) return std::nullopt;
+  const int lane = ends_.EarliestLane();
   LaneRun& run = runs_[lane];
   for (const auto& [batch, ranking, scorer] : run.cached)
-    cache_.End(next_finish_, ranking->subject(), scorer, run.result()[batch].scored, ranking->cached(scorer));
+    cache_.End(NextFinish(), ranking->subject(), scorer, run.result()[batch].scored, ranking->cached(scorer));
   run.cached.clear();
-  ends_[lane] = tariff::kNever;
-  const auto next = std::ranges::min_element(ends_);
-  next_lane_ = static_cast<int>(next - ends_.begin());
-  next_finish_ = *next;
+  OnEndsAt(lane, tariff::kNever);
   return Finished{lane, run.result()};
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fennel/hardware.h"
+#include "fennel/lane_times.h"
 #include "fennel/ranker.h"
 #include "tariff/host/lanes.h"
 
@@ -26,7 +27,7 @@ class EmulatedLanes final : public tariff::Lanes {
       : hardware_(hardware),
         cache_(hardware.cache),
         runs_(hardware.lanes),
-        ends_(hardware.lanes, tariff::kNever),
+        ends_(hardware.lanes),
         quiet_(hardware.lanes),
         interruptible_(hardware.call_us == 0 && hardware.batch_items == 0) {
     // Rankings know their product, and a simulation has tens of thousands of these.
@@ -40,6 +41,7 @@ class EmulatedLanes final : public tariff::Lanes {
   void Interrupt(tariff::Time now, int lane) override;
   void ExpectQuiet(int lane, tariff::Duration after) override {
     if (!runs_[lane].failed) quiet_[lane] = std::min(quiet_[lane], after);
+    quiet_until_.reset();
   }
 
   // Multiplies every speed, from the next call on.
@@ -50,7 +52,7 @@ class EmulatedLanes final : public tariff::Lanes {
 
   // When the first call ends, and when the host first expects something to send. Both are kNever if all lanes
   // are idle.
-  tariff::Time NextFinish() const { return next_finish_; }
+  tariff::Time NextFinish() const { return ends_.earliest(); }
   tariff::Time QuietUntil() const;
   // Frees the lane whose call ends first, if its time has come.
   std::optional<Finished> TakeFinished(tariff::Time now);
@@ -86,12 +88,10 @@ class EmulatedLanes final : public tariff::Lanes {
   std::vector<LaneRun> runs_;
   // By lane: when its call ends, or kNever while it is idle; and for how long after that the host expects
   // nothing to send, or kUnknown.
-  std::vector<tariff::Time> ends_;
+  LaneTimes ends_;
   std::vector<tariff::Duration> quiet_;
   bool interruptible_;
-  // The first lane of those that end first.
-  int next_lane_ = 0;
-  tariff::Time next_finish_ = tariff::kNever;
+  mutable std::optional<tariff::Time> quiet_until_;
 };
 
 }  // namespace fennel

@@ -167,6 +167,7 @@ class Pacer {
 
   // Lane time in hand; negative after baselines have overdrawn it.
   Compute Balance(Time now) const { return {static_cast<float>(BalanceMs(now))}; }
+  Compute capacity() const { return {static_cast<float>(capacity_ms_)}; }
   // What the balance lacks of being full. A full bucket wastes allowance. It leaves out what only KeepDebts
   // keeps: that holds up no baseline, and a host that seemed busy for it would get none.
   Compute Deficit(Time now) const;

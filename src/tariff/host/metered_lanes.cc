@@ -376,7 +376,7 @@ Duration MeteredLanes::Allowed(Time now) const {
 
 std::optional<Duration> MeteredLanes::RoomAfterOverrun(Time now) const {
   Duration overrun = now - overran_at_ < kOverrunRepeats ? overran_by_ : Duration::zero();
-  if (now > first_limit_) overrun = std::max(overrun, now - first_limit_);
+  if (AnyLimitBy(now)) overrun = std::max(overrun, now - FirstLimit());
   if (overrun < kLeastOverrun && now - overran_at_ > kWindow) return std::nullopt;
   // While a call runs on, as much of the window's older spend leaves it.
   const Duration again = Times(std::min(overrun, kOverrunRepeats), 1 - allowance_);
@@ -406,10 +406,15 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
   // The lane with the most in hand, so that the lanes spend alike. One that is awake has a head start.
   int best = latest_;
   Compute most = states_[best].pacer.Balance(now) + kAwake * static_cast<float>(allowance_);
-  idle_.ForEach([&](int lane) {
-    const Compute balance = states_[lane].pacer.Balance(now);
-    if (!states_[best].idle() || balance > most) std::tie(best, most) = std::pair(lane, balance);
-  });
+  if (!states_[best].idle()) most = {-std::numeric_limits<float>::infinity()};
+  // All pacers hold the same, so none can have more than a full one.
+  if (most < states_[best].pacer.capacity()) {
+    idle_.ForEach([&](int lane) {
+      const Compute balance = states_[lane].pacer.Balance(now);
+      best = balance > most ? lane : best;
+      most = std::max(most, balance);
+    });
+  }
   const Permit permit = AskLanes(now, best, wish);
   if (!permit || (!MayOverrun(now) && !held_.job)) return permit;
   const Duration length = wish.fixed + permit.items;
@@ -437,6 +442,13 @@ inline void MeteredLanes::Pay(int lane, Time from, Duration part) {
   states_[lane].pays = part;
 }
 
+inline void MeteredLanes::AddCommitted(const Span& span, bool stops) const {
+  const Duration ran = Times(committed_.at - span.start, committed_.duty);
+  const Duration left = std::clamp(span.expected - ran, {}, span.expected);
+  committed_.all += left;
+  committed_.unyielding += span.optional && stops ? Duration::zero() : left;
+}
+
 void MeteredLanes::Run(Time now, int lane) {
   State& state = states_[lane];
   Running& call = state.call;
@@ -453,8 +465,12 @@ void MeteredLanes::Run(Time now, int lane) {
     for (const int payer : other_payers_) Pay(payer, call.start, part);
   }
   Pay(lane, call.start, part);
-  first_limit_ = std::min(first_limit_, spans_[lane].limit);
-  committed_.at = kNever;
+  no_limit_before_ = std::min(no_limit_before_, spans_[lane].limit);
+  if (committed_.at == now && committed_.duty == Duty(now)) {
+    AddCommitted(spans_[lane], interruptible());
+  } else {
+    committed_.at = kNever;
+  }
   lanes_.Run(now, lane, CallOf(call));
 }
 
@@ -502,11 +518,7 @@ const MeteredLanes::Running* MeteredLanes::Finish(Time now, int lane, const Call
   state.other_payers.clear();
   running_.Erase(lane);
   if (spans_[lane].optional || state.interrupted) yielding_.Erase(lane);
-  if (spans_[lane].limit == first_limit_) {
-    Time first_limit = kNever;
-    running_.ForEach([&](int other) { first_limit = std::min(first_limit, spans_[other].limit); });
-    first_limit_ = first_limit;
-  }
+  first_limit_ended_ = first_limit_ended_ || spans_[lane].limit == no_limit_before_;
   committed_.at = kNever;
   latest_ = lane;
   return &call;
@@ -592,16 +604,8 @@ void MeteredLanes::Interrupt(Time now, const Job& job) {
 }
 
 void MeteredLanes::SumCommitted(Time now) const {
-  const float duty = Duty(now);
-  Duration all{};
-  Duration baselines{};
-  running_.ForEach([&](int lane) {
-    const Span& span = spans_[lane];
-    const Duration left = std::clamp(span.expected - Times(now - span.start, duty), {}, span.expected);
-    all += left;
-    baselines += span.optional ? Duration::zero() : left;
-  });
-  committed_ = {now, {Millis(all)}, {Millis(interruptible() ? baselines : all)}};
+  committed_ = {now, Duty(now)};
+  running_.ForEach([this, stops = interruptible()](int lane) { AddCommitted(spans_[lane], stops); });
 }
 
 Duration MeteredLanes::Unstoppable(Time now) const {
@@ -753,6 +757,13 @@ Duration MeteredLanes::RanFor(Time now, const Job& job) const {
       ran = std::max(ran, now - state.call.start);
   }
   return ran;
+}
+
+Time MeteredLanes::FirstLimit() const {
+  if (!std::exchange(first_limit_ended_, false)) return no_limit_before_;
+  Time first = kNever;
+  running_.ForEach([&](int lane) { first = std::min(first, spans_[lane].limit); });
+  return no_limit_before_ = first;
 }
 
 int MeteredLanes::CountWorking(Time now) const {

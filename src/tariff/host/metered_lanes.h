@@ -162,7 +162,7 @@ class MeteredLanes {
   // Lane time that running calls still need, and the part of it that a baseline cannot push aside.
   Compute Committed(Time now, bool unyielding_only = false) const {
     if (now != committed_.at) SumCommitted(now);
-    return unyielding_only ? committed_.unyielding : committed_.all;
+    return {Millis(unyielding_only ? committed_.unyielding : committed_.all)};
   }
   // How long a call that cannot be stopped may still run, unless it passes its limit.
   Duration Unstoppable(Time now) const;
@@ -194,8 +194,8 @@ class MeteredLanes {
 
   // Whether the last window holds more than the hard limit.
   bool Overspent(Time now) const;
-  // The first time at which a running call will have taken its limit, or kNever.
-  Time first_limit() const { return first_limit_; }
+  // Whether a running call will have taken its limit by then.
+  bool AnyLimitBy(Time by) const { return by >= no_limit_before_ && by >= FirstLimit(); }
   // When every lane will be so far past its call's limit that the ranker must have hung, or so many that they
   // leave the others no allowance. It may be kNever if that is after `by`.
   Time HungAt(Duration patience, Time by) const;
@@ -204,7 +204,7 @@ class MeteredLanes {
   // How long the job's oldest call has run.
   Duration RanFor(Time now, const Job& job) const;
   // Lanes that are not hung, and those that are to do no optional work until they have repaid an overrun.
-  int Working(Time now) const { return now - kWindow / 4 < first_limit_ ? count() : CountWorking(now); }
+  int Working(Time now) const { return AnyLimitBy(now - kWindow / 4) ? CountWorking(now) : count(); }
   int Repaying(Time now) const;
 
  private:
@@ -261,7 +261,10 @@ class MeteredLanes {
 
   int running() const { return running_.size(); }
   int CountWorking(Time now) const;
+  // The first time at which a running call will have taken its limit, or kNever.
+  Time FirstLimit() const;
   void SumCommitted(Time now) const;
+  void AddCommitted(const Span& span, bool stops) const;
   Call CallOf(Running& running);
   void Pay(int lane, Time from, Duration part);
   void StopPaying(Time now, int lane);
@@ -290,7 +293,7 @@ class MeteredLanes {
   Duration ItemsAtWorst(Time now, State& state, const Wish& wish, int payers);
   // The lane time that the last window was allowed. After a cut, that is more than a window will be.
   Duration Allowed(Time now) const;
-  bool MayOverrun(Time now) const { return now > first_limit_ || now - overran_at_ <= kWindow; }
+  bool MayOverrun(Time now) const { return AnyLimitBy(now - Duration(1)) || now - overran_at_ <= kWindow; }
   // The room that the lanes' windows together have for a call, if one has overrun and this one may too.
   std::optional<Duration> RoomAfterOverrun(Time now) const;
   // The same, only while a lane hangs. Until then it comes back in a moment, and is worth waiting for.
@@ -342,13 +345,16 @@ class MeteredLanes {
   std::vector<Span> spans_;
   // Of the call that Ask last permitted.
   std::vector<int> other_payers_;
-  // It holds until the time moves, or a call starts or ends.
+  // It holds until the time or the duty moves, or a call ends.
   mutable struct {
     Time at = kNever;
-    Compute all;
-    Compute unyielding;
+    float duty = 1;
+    Duration all{};
+    Duration unyielding{};
   } committed_;
-  Time first_limit_ = kNever;
+  // It is FirstLimit, unless the call that had that limit has ended since.
+  mutable Time no_limit_before_ = kNever;
+  mutable bool first_limit_ended_ = false;
   mutable PacerDebts debts_;
   mutable Time debts_until_ = kLongAgo;
   // The lane that last came free. It may still be awake.

@@ -85,7 +85,7 @@ void Scheduler::OnCallDone(Time now, int lane, const CallResult& result) {
 
 void Scheduler::Advance(Time now) {
   const Duration patience = Rhythm::For(deadline_).patience;
-  hung_ = now - patience >= lanes_.first_limit() && now >= lanes_.HungAt(patience, now);
+  hung_ = lanes_.AnyLimitBy(now - patience) && now >= lanes_.HungAt(patience, now);
   // Answers that wait to share a write need not go for a turn that only plans.
   const bool plans = unplanned_at_ != kNever || (busy_ && now < sent_at_ + WritePeriod(deadline_));
   Decide(now);
@@ -263,8 +263,10 @@ void Scheduler::Send(Time now) {
   std::erase_if(unanswered_, [](const Job* job) { return !job->queued(); });
   ++write_;
   std::swap(leaving_, sending_);
-  for (const Leaving& leaving : sending_) {
-    Job& job = *leaving.job;
+  for (Leaving& leaving : sending_) {
+    // Freed at once, while it is in the cache, and the next answer reuses its answer's memory.
+    const JobPtr owned = std::move(leaving.job);
+    Job& job = *owned;
     const bool answered = !leaving.refusal && Conclude(now, job, false);
     job.Close();
     Settle(now, job);
@@ -317,8 +319,9 @@ Time Scheduler::NextWake() const {
                 jobs_.empty() ? kNever : jobs_.all().front()->due()});
   const Duration patience = Rhythm::For(deadline_).patience;
   // No call hangs before it has passed its limit, and that is far quicker to ask.
-  return hung_ || next - patience <= lanes_.first_limit() ? next
-                                                          : std::min(next, lanes_.HungAt(patience, next));
+  return hung_ || !lanes_.AnyLimitBy(next - patience - Duration(1))
+             ? next
+             : std::min(next, lanes_.HungAt(patience, next));
 }
 
 void Scheduler::Describe(Time now, frame::HostLoad& load) {

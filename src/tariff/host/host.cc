@@ -79,7 +79,13 @@ void Pin(const Pipeline& pipeline, frame::Work& work) {
 // The request as the ranker's API has it. An error is the caller's.
 absl::Status Unpack(frame::Work& work, v1::RankRequest& request) {
   const std::optional<std::string_view> candidates = std::exchange(work.request.candidates, std::nullopt);
-  if (absl::Status filled = frame::Fill(work.request, request); !filled.ok()) return filled;
+  // Refill keeps the texts of the last request, which are mostly the same.
+  if (!work.request.estimate && !request.has_estimate() && !request.has_candidates() &&
+      !request.has_time_left_us()) {
+    frame::Refill(work.request, request);
+  } else if (absl::Status filled = frame::Fill(work.request, request); !filled.ok()) {
+    return filled;
+  }
   if (work.entry.short_timeout) request.set_time_left_us(work.entry.short_timeout->count());
   return candidates ? ParseCandidates(*candidates, *request.mutable_candidates()) : absl::OkStatus();
 }
@@ -359,6 +365,7 @@ void HostRole::FollowRanker(Time now) {
 }
 
 void HostRole::OnPeerWork(Time now, Peer& peer, frame::Work& work) {
+  runs_.Expect(work.attempt.key);
   matchers_.OnWork(now, peer);
   if (peer.IsControl()) return;
   sender_ = &peer;

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "tariff/frame/kept.h"
+#include "tariff/mesh/prefetch.h"
 
 namespace tariff {
 
@@ -22,10 +24,15 @@ class KeptAnswer {
     form_ = Form::kNone;
     whole_.reset();
   }
+  // Starts to bring the buffer into the cache.
+  void Prefetch() const {
+    if (!bytes_.empty()) tariff::Prefetch(bytes_.data(), std::min(bytes_.size(), kPrefetchedBytes));
+  }
   // Views this. The caller fills in the host, the load, and what concerns one copy.
   frame::Reply Recall() const;
 
  private:
+  static constexpr size_t kPrefetchedBytes = 256;
   enum class Form : uint8_t { kNone, kPlain, kWhole };
 
   Form form_ = Form::kNone;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tariff/mesh/prefetch.h"
+
 namespace tariff {
 namespace {
 
@@ -21,7 +23,19 @@ Runs::Run& Runs::Open(Time now, uint64_t key, Time due) {
   run.due_ = due;
   run.ended_after_ = 0;
   Link(run);
+  // The ring is too large to stay in the cache.
+  run.latest.Prefetch();
+  Prefetch(At(next_ + 1));
+  Prefetch(At(oldest_ + 2));
   return run;
+}
+
+void Runs::Link(Run& run) {
+  const size_t hash = HashOf(run.key_);
+  uint64_t& bucket = BucketOf(hash);
+  run.previous_ = bucket >> kMarks;
+  const uint64_t marks = run.previous_ >= oldest_ ? bucket % (1 << kMarks) : 0;
+  bucket = next_++ << kMarks | marks | MarkOf(hash);
 }
 
 // Products' deadlines differ. A run that outlasts the new one moves to the front, so that it holds up none.

@@ -60,8 +60,13 @@ class Runs {
   // There is no run of this key. A finished run is remembered until another opens after it is due.
   // References to runs hold until the next Open.
   Run& Open(Time now, uint64_t key, Time due);
+  // Find is about to be asked for this key.
+  void Expect(uint64_t key) { __builtin_prefetch(&BucketOf(HashOf(key))); }
   Run* Find(uint64_t key) {
-    for (uint64_t number = BucketOf(key); number >= oldest_; number = At(number).previous_) {
+    const size_t hash = HashOf(key);
+    const uint64_t bucket = BucketOf(hash);
+    if ((bucket & MarkOf(hash)) == 0) return nullptr;
+    for (uint64_t number = bucket >> kMarks; number >= oldest_; number = At(number).previous_) {
       if (Run& run = At(number); run.key_ == key) return Forgotten(run) ? nullptr : &run;
     }
     return nullptr;
@@ -82,16 +87,20 @@ class Runs {
 
  private:
   static constexpr size_t kLeastRoom = 4;
-  // So three of four new keys meet no other run, which would be a cache miss.
   static constexpr size_t kBucketsARun = 4;
+  // A bucket has the number of its newest run above so many bits, of which each key in its chain marks one.
+  // So few new keys look at any run, which would be a cache miss.
+  static constexpr int kMarks = 8;
 
   Run& At(uint64_t number) { return ring_[number & mask_]; }
-  uint64_t& BucketOf(uint64_t key) { return buckets_[absl::Hash<uint64_t>()(key) & (buckets_.size() - 1)]; }
+  static size_t HashOf(uint64_t key) { return absl::Hash<uint64_t>()(key); }
+  static uint64_t MarkOf(size_t hash) { return uint64_t{1} << (hash >> 40) % kMarks; }
+  uint64_t& BucketOf(size_t hash) { return buckets_[hash & (buckets_.size() - 1)]; }
   bool Forgotten(const Run& run) const {
     return run.finished() && (!run.answered() || (run.due_ <= opened_at_ && run.ended_after_ != opened_));
   }
   // Makes the run at `next_` the newest.
-  void Link(Run& run) { run.previous_ = std::exchange(BucketOf(run.key_), next_++); }
+  void Link(Run& run);
   void MakeRoom(Time due);
   void Resize(size_t room);
 

@@ -128,7 +128,8 @@ absl::StatusOr<Descriptor> CreateSegment(const fs::path& path, const Header& hea
 }
 
 absl::StatusOr<Segment> MapSegment(const Descriptor& file) {
-  return IsInMemory(file) ? Map(file.get(), PROT_READ | PROT_WRITE, MAP_SHARED) : Segment();
+  // A fault for each page would cost more than its records do.
+  return IsInMemory(file) ? Map(file.get(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE) : Segment();
 }
 
 absl::StatusOr<Segment> OpenSegment(const fs::path& path) {

@@ -19,8 +19,9 @@ other_tests = $(ctest) --parallel $$(( $(JOBS) / 2 + 1 )) --label-exclude '$(SIM
 # These start whole fleets, so each gets this many cores.
 FLEET_CORES = 8
 pytest = TARIFF_BIN_DIR=$(abspath $(BUILD))/bin $(PYTHON) -m pytest tests/e2e --numprocesses $$(( $$(nproc) / $(FLEET_CORES) ))
+python_tests = TARIFF_BIN_DIR=$(abspath $(BUILD))/bin $(PYTHON) -m pytest tests/python
 
-.PHONY: programs onnx onnx-runtime tuned everything run test test-faults test-install test-upgrade test-asan test-tsan fuzz lint format bench deb install \
+.PHONY: programs onnx onnx-runtime tuned everything run test test-python test-faults test-install test-upgrade test-asan test-tsan fuzz lint format bench deb wheel install \
   results packages dev-packages clean help
 .NOTPARALLEL:
 
@@ -52,6 +53,12 @@ test: everything ## Run the unit, simulation and end-to-end tests
 	$(call simulations,$(BUILD))
 	$(call other_tests,$(BUILD))
 	$(pytest) -m 'not faults and not install and not upgrade' --dist loadfile
+	$(python_tests) --ignore tests/python/test_torch.py
+
+test-python: PYTHON = $(BUILD)/pytorch/bin/python
+test-python: programs ## Test the Python package with PyTorch, and with newer libraries than Debian's, from conda-forge
+	@tools/install-pytorch $(BUILD)/pytorch
+	$(python_tests) --ignore tests/python/test_fleet.py
 
 test-faults: programs ## Run the fault scenarios on real processes; wants 8 idle cores
 	$(pytest) -m faults
@@ -89,6 +96,10 @@ results: dev-packages programs ## Simulate the scenarios and rivals again, for d
 deb: programs ## Build the Debian package into build/
 	@tools/install-packages deploy/debian/packages.txt
 	cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)
+
+wheel: packages ## Build the Python package into build/
+	rm -rf python/build
+	$(PYTHON) -m pip wheel --no-index --no-deps --no-build-isolation --wheel-dir $(BUILD) ./python
 
 install: programs ## Install the programs and libraries under PREFIX (default /usr/local)
 	for component in programs libraries onnx; do \

@@ -4,7 +4,7 @@ import re
 
 from harness import ROOT
 
-FOLDERS = "bench deploy docs examples journal model proto scenarios src tests tools".split()
+FOLDERS = "bench deploy docs examples journal model proto python/tariff scenarios src tests tools".split()
 
 
 def links(path):

@@ -1,0 +1,63 @@
+"""Serves PyTorch models."""
+
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import torch
+
+from tariff import _scorer
+from tariff._arrays import Array
+from tariff._errors import DeviceLost
+from tariff._inputs import Input
+
+__all__ = ["Scorer"]
+
+# How far kernels for different shapes may disagree, as a share of the largest score.
+FULL_ROUNDING, HALF_ROUNDING = 1e-4, 0.05
+
+
+class Scorer(_scorer.Scorer):
+    """As tariff.Scorer, for a model that takes and returns tensors on `device`.
+
+    A module is moved there and put in evaluation mode. By default, `rounding` follows its weights' precision.
+    """
+
+    def __init__(self, model: Callable[..., Any], inputs: Mapping[str, Input], *, listwise: bool,
+                 device: str | torch.device = "cpu", batch_items: int = 4096,
+                 rounding: float | None = None) -> None:
+        self._device = torch.device(device)
+        half = False
+        if isinstance(model, torch.nn.Module):
+            model.to(self._device).eval()
+            half = any(it.dtype in (torch.float16, torch.bfloat16) for it in model.parameters())
+        if rounding is None:
+            rounding = HALF_ROUNDING if half else FULL_ROUNDING
+        super().__init__(model, inputs, listwise=listwise, batch_items=batch_items, rounding=rounding)
+
+    def _run(self, arguments: dict[str, Array]) -> tuple[Array, float | None]:
+        if self._device.type != "cuda":
+            return self._forward(arguments).cpu().numpy(), None
+        try:
+            with torch.cuda.device(self._device):
+                began, ended = torch.cuda.Event(enable_timing=True), torch.cuda.Event(enable_timing=True)
+                began.record()
+                scores = self._forward(arguments).to("cpu", non_blocking=True)
+                ended.record()
+                ended.synchronize()
+                return scores.numpy(), began.elapsed_time(ended) / 1e3
+        except Exception as error:
+            # After a failed assertion in a kernel, every later CUDA call fails too.
+            try:
+                torch.cuda.synchronize(self._device)
+            except RuntimeError:
+                raise DeviceLost(f"{self._device} has failed. Check the `below` of each Ints") from error
+            raise
+
+    def _forward(self, arguments: dict[str, Array]) -> torch.Tensor:
+        with torch.inference_mode():
+            tensors = {name: torch.from_numpy(it).to(self._device, non_blocking=True)
+                       for name, it in arguments.items()}
+            output = self._model(**tensors)
+            if not isinstance(output, torch.Tensor) or not output.is_floating_point():
+                raise _scorer.not_scores(output)
+            return output.detach().float()

@@ -30,6 +30,8 @@ and a gRPC caller can send the same. The host must then trust nothing in it, whi
 - **A request with no value** gets the mean of what HTTP callers state. Doing that in the role would also count gRPC callers, but their API cannot tell no value from 0, and 0 already means "baseline only".
 - **The deadline counts from a request's last byte.** From its first, a distant caller's large upload would be refused for a delay that it can see and Tariff cannot cure.
 - **A cut-off gateway hangs up on a proxy.** A 503 would need `proxy_next_upstream http_503`, and nginx would then also retry every refusal in an overload, with a new deadline, and bench sound gateways.
+- **A caller that closes its sending side gets its response.** TCP shows that just as it shows a caller that has left, whose request should be cancelled. So the gateway sends `HTTP/1.1 `, with which every response begins.
+  A caller that has left answers with a reset. An interim `100` would do as well, but not for HTTP/1.0.
 - **Long JSON is converted on the side thread,** since protobuf's converter is slow enough to make other requests late.
 - **TLS 1.2 is only for listeners that speak HTTP,** with ECDHE and AEAD ciphers and no renegotiation. It cannot change keys, so such a connection keeps one for life.
 

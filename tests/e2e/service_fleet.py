@@ -36,7 +36,7 @@ class Call:
     path: str
     headers: Message
     body: bytes
-    connection: int
+    connection: socket.socket
 
     @property
     def query(self) -> dict[str, str]:
@@ -75,7 +75,7 @@ class Replica:
 
             def serve(self) -> None:
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                call = Call(self.command, self.path, self.headers, body, self.client_address[1])
+                call = Call(self.command, self.path, self.headers, body, self.connection)
                 replica.calls.append(call)
                 time.sleep(int(call.query.get("depth", 0)) * 20e-6)
                 if not (status := replica.status_for(call)):
@@ -178,7 +178,8 @@ def start_nginx(fleet: ServiceFleet, port: int, settings: str) -> int:
     own = fleet.folder / f"nginx{port}"
     kinds = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     folders = "".join(f"{kind}_temp_path {own};\n" for kind in kinds)
-    own.with_suffix(".conf").write_text(f"daemon off; master_process off; pid {own}.pid; events {{}}\n"
+    own.with_suffix(".conf").write_text(f"daemon off; master_process off; pid {own}.pid;\n"
+                                        "events { worker_connections 4096; }\n"
                                         f"http {{ access_log off;\n{folders}{settings}}}\n")
     command = [shutil.which("nginx") or "/usr/sbin/nginx", "-e", "stderr", "-c", own.with_suffix(".conf")]
     fleet._nodes[own.name] = popen(command, stdin=subprocess.DEVNULL)

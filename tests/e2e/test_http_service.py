@@ -4,6 +4,7 @@ import concurrent.futures
 import http.client
 import json
 import os
+import socket
 import subprocess
 import time
 
@@ -79,19 +80,28 @@ def test_curl_uploads_in_chunks_asks_for_a_head_and_reports_an_outcome(fleet):
     chunked = ["-H", "Transfer-Encoding: chunked", "-H", "Expect: 100-continue", "--data-binary", "@-"]
     assert curl(f"{fleet.http}/up", *chunked, data=b"x" * 99_999).endswith(b"\n" + b"x" * 99_999)
     assert curl("--head", fleet.http, fleet.http).count(b"HTTP/1.1 200") == 2
+    assert b"Content-Length: 12\r\n" in curl("--head", fleet.http, "-H", "X-Tariff-Value: 0")
 
     report = {"report": {"outcomes": [{"receipt": fleet.ask().headers["X-Tariff-Receipt"], "quality": 1}]}}
     reported = curl(f"{fleet.http}/tariff/v1/rank", "-d", json.dumps(report))
     assert json.loads(reported) == {"reported": {"accepted": 1}}
 
 
-def test_connections_are_kept_alive_on_both_sides(fleet):
+def test_a_callers_connection_is_kept_alive_and_no_two_calls_share_one(fleet):
     connection = http.client.HTTPConnection(fleet.http, timeout=30)
     for _ in range(20):
         connection.request("GET", "/kept", headers={"X-Tariff-Value": "0"})
         response = connection.getresponse()
         assert (response.status, response.read(), response.will_close) == (200, b"/kept?depth=100\n", False)
-    assert len({call.connection for call in fleet.calls("/kept")}) <= 2
+    assert len({call.connection for call in fleet.calls("/kept")}) == len(fleet.calls("/kept"))
+
+
+def test_a_caller_that_closes_its_sending_side_gets_its_response(fleet):
+    with socket.create_connection((fleet.ip, 7480), 30) as link:
+        link.sendall(b"GET /half HTTP/1.1\r\nX-Tariff-Value: 0\r\n\r\n")
+        link.shutdown(socket.SHUT_WR)
+        heard = link.makefile("rb").read()
+    assert heard.startswith(b"HTTP/1.1 200 OK\r\n") and heard.endswith(b"\r\n\r\n/half?depth=100\n")
 
 
 def test_a_4xx_is_the_callers_and_costs_one_call(fleet):

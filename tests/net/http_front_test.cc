@@ -1,8 +1,14 @@
 #include "tariff/net/http_front.h"
 
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+
 #include "absl/strings/match.h"
 #include "absl/strings/str_split.h"
 #include "net/harness.h"
+#include "tariff/net/connector.h"
 #include "tariff/net/http_message.h"
 #include "tariff/net/networks.h"
 
@@ -236,6 +242,37 @@ TEST_F(HttpFrontTest, ACallerThatLeavesCancelsItsRequest) {
   ASSERT_TRUE(RunUntil([&] { return !end_.messages.empty(); }));
   peer.stream.reset();
   EXPECT_TRUE(RunUntil([&] { return end_.closed == end_.opened; }));
+}
+
+TEST_F(HttpFrontTest, ACallerThatOnlyStopsSendingGetsItsResponses) {
+  const auto answer = std::exchange(respond_, [](const auto&, auto&) {});
+  std::optional<Descriptor> socket;
+  const Connector connector(loop_, address_, {}, [&](auto made) { socket = std::move(made).value(); });
+  ASSERT_TRUE(RunUntil([&] { return socket.has_value(); }));
+  const std::string requests = "GET /1 HTTP/1.1\r\n\r\nGET /2 HTTP/1.1\r\n\r\n";
+  ASSERT_EQ(write(socket->get(), requests.data(), requests.size()), requests.size());
+  shutdown(socket->get(), SHUT_WR);
+  std::string heard;
+  const auto has_ended = [&] {
+    std::array<char, 4096> bytes{};
+    const ssize_t size = read(socket->get(), bytes.data(), bytes.size());
+    heard.append(bytes.data(), std::max<ssize_t>(size, 0));
+    return size == 0;
+  };
+  ASSERT_TRUE(RunUntil([&] { return has_ended() || !heard.empty(); }));
+  respond_ = answer;
+  end_.on_message(end_.opened.back(), end_.messages.back());
+  ASSERT_TRUE(RunUntil(has_ended));
+  EXPECT_THAT(heard, AllOf(StartsWith("HTTP/1.1 200 OK"), HasSubstr("GET /1 HTTP/1.1\r\n\r\nHTTP/1.1 200 OK"),
+                           EndsWith("GET /2 HTTP/1.1\r\n\r\n")));
+}
+
+TEST_F(HttpFrontTest, AResponseWithoutItsBodyKeepsItsLength) {
+  respond_ = [](const auto&, v1::RankResponse& response) {
+    response.mutable_answer()->set_payload("HTTP/1.1 200 OK\r\nContent-Length: 123\r\n\r\n");
+  };
+  EXPECT_THAT(Ask("HEAD / HTTP/1.0\r\n\r\n"), EndsWith("Content-Length: 123\r\nConnection: close\r\n\r\n"));
+  EXPECT_THAT(Ask(Get()), AllOf(HasSubstr("Content-Length: 0\r\n"), testing::Not(HasSubstr("123"))));
 }
 
 TEST_F(HttpFrontTest, ADrainAnswersWhatHasBegunAndClosesTheRest) {

@@ -41,7 +41,7 @@ class ServiceConnectionTest : public NetTest {
   std::string Call(ServiceConnection::Request request = {}) {
     request.bytes = "GET / HTTP/1.1\r\n\r\n";
     result_.reset();
-    connection_.Call(Now(), std::move(request));
+    connection_.Call(std::move(request));
     EXPECT_TRUE(RunUntil([&] { return result_.has_value(); }));
     return result_.value_or("");
   }
@@ -59,36 +59,44 @@ class ServiceConnectionTest : public NetTest {
       }};
 };
 
-TEST_F(ServiceConnectionTest, ReadsEveryFramingOnOneConnection) {
+TEST_F(ServiceConnectionTest, ReadsEveryFraming) {
   replies_ = {
       {kOk},
       {"HTTP/1.1 103 Early Hints\r\nLink: a\r\n\r\nHTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
        "1\r\nh\r\n1\r\ni\r\n0\r\nLate: a\r\n\r\n"},
-      {"HTTP/1.0 200 OK\r\n\r\nhi", true}};
+      {"HTTP/1.0 200 OK\r\n\r\nhi", true},
+      {"HTTP/1.1 200\r\nContent-Length: 2\r\n\r\nhi"}};
   EXPECT_EQ(Call(), kPacked);
   EXPECT_EQ(Call(), kPacked);
   EXPECT_EQ(Call(), kPacked);
-  EXPECT_EQ(peers_.size(), 1);
+  EXPECT_EQ(Call(), "HTTP/1.1 200 \r\n\r\nhi");
+}
+
+TEST_F(ServiceConnectionTest, WhatFollowsAResponseLateIsNotTheNextCallsResponse) {
+  replies_ = {{kOk}, {kOk}};
+  EXPECT_EQ(Call(), kPacked);
+  peers_.back().late = "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nwrong";
+  EXPECT_EQ(Call(), kPacked);
 }
 
 TEST_F(ServiceConnectionTest, ABodyThatFollowsAResponseWithoutOneIsNotTheNextCallsResponse) {
   const std::string body = "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nwrong";
   for (const std::string status : {"200 OK", "204 No Content", "304 Not Modified"}) {
     const std::string line = "HTTP/1.1 " + status + "\r\n";
-    replies_ = {{absl::StrCat(line, "Content-Length: ", body.size(), "\r\n\r\n")}, {kOk}};
-    EXPECT_EQ(Call({.is_head = status == "200 OK"}), line + "\r\n");
+    const std::string head = absl::StrCat(line, "Content-Length: ", body.size(), "\r\n\r\n");
+    replies_ = {{head}, {kOk}};
+    EXPECT_EQ(Call({.is_head = status == "200 OK"}), status == "204 No Content" ? line + "\r\n" : head);
     peers_.back().late = body;
     EXPECT_EQ(Call(), kPacked) << status;
   }
 }
 
-TEST_F(ServiceConnectionTest, RepeatsOnlyARepeatableRequestThatMetAClosingConnection) {
-  replies_ = {{kOk}, {"", true}, {kOk}, {"", true}, {"", true}};
+TEST_F(ServiceConnectionTest, RepeatsNoRequestAndMeetsNoClosingConnection) {
+  replies_ = {{kOk, true}, {kOk}, {"", true}, {kOk}};
   EXPECT_EQ(Call(), kPacked);
   EXPECT_EQ(Call(), kPacked);
-  EXPECT_EQ(Call({.repeatable = false}), "ABORTED");
   EXPECT_EQ(Call(), "ABORTED");
-  EXPECT_TRUE(replies_.empty());
+  EXPECT_EQ(replies_.size(), 1);
 }
 
 TEST_F(ServiceConnectionTest, NeverTakesAPartOrAnothersBytesForAResponse) {

@@ -34,10 +34,11 @@ TEST(ServiceRequest, ReplacesTheCallersOwnDepthHoweverItIsSpelled) {
   EXPECT_EQ(Sent({.url = kUrl, .depth_query = "depth"},
                  "GET /a?depth=9&q=%26&d%65pth=9&DEPTH&depths=1 HTTP/1.1\r\nCookie: a\r\n\r\n"),
             "GET /a?q=%26&depths=1&depth=400 HTTP/1.1\r\nHost: 127.0.0.1:8000\r\nCookie: a\r\n"
-            "X-Tariff-Timeout-Ms: 120\r\n\r\n");
+            "Connection: close\r\nX-Tariff-Timeout-Ms: 120\r\n\r\n");
   EXPECT_EQ(Sent({.url = kUrl, .depth_header = "X-Depth", .depth_values = {"100=low", "400=high"}},
                  "POST /a?b HTTP/1.1\r\nx-depth: 9\r\nX_Depth: 9\r\nX-Tariff-Timeout-Ms: 9999\r\n\r\nbody"),
-            "POST /a?b HTTP/1.1\r\nHost: 127.0.0.1:8000\r\nX-Depth: high\r\nX-Tariff-Timeout-Ms: 120\r\n"
+            "POST /a?b HTTP/1.1\r\nHost: 127.0.0.1:8000\r\nX-Depth: high\r\nConnection: "
+            "close\r\nX-Tariff-Timeout-Ms: 120\r\n"
             "Content-Length: 4\r\n\r\nbody");
   EXPECT_THAT(
       Sent({.url = kUrl, .depth_field = "a.b", .depth_values = {"400=high"}}, "POST / HTTP/1.1\r\n\r\n{}"),
@@ -56,11 +57,23 @@ TEST(ServiceRequest, NoPayloadChoosesTheAddressOrAddsAHeaderOrARequest) {
   for (const std::string framing : {"Content-Length: 0", "Transfer-Encoding: chunked"}) {
     EXPECT_EQ(Sent(options, "POST / HTTP/1.1\r\nHost: other.test\r\nUpgrade: h2c\r\n" + framing +
                                 "\r\n\r\nGET /b HTTP/1.1\r\n\r\n"),
-              "POST /?depth=400 HTTP/1.1\r\nHost: 127.0.0.1:8000\r\nX-Tariff-Timeout-Ms: 120\r\n"
+              "POST /?depth=400 HTTP/1.1\r\nHost: 127.0.0.1:8000\r\nConnection: "
+              "close\r\nX-Tariff-Timeout-Ms: 120\r\n"
               "Content-Length: 19\r\n\r\nGET /b HTTP/1.1\r\n\r\n");
   }
   EXPECT_THAT(Sent(options, "GET / HTTP/1.1\r\n\r\n", "00-ab\r\nAdmin: 1"), Not(HasSubstr("Admin")));
   EXPECT_THAT(Sent(options, "GET / HTTP/1.1\r\n\r\n", "00-ab"), HasSubstr("\r\ntraceparent: 00-ab\r\n"));
+}
+
+TEST(ServiceRequest, OneWithoutABodyForTheDepthIsRefused) {
+  for (const char* payload : {"GET / HTTP/1.1\r\n\r\n", "POST / HTTP/1.1\r\n\r\n"})
+    EXPECT_THAT(Sent({.url = kUrl, .depth_field = "a.b"}, payload), HasSubstr("has no body")) << payload;
+}
+
+TEST(JsonField, GetsNoSecondParentThatDiffersOnlyInCase) {
+  EXPECT_THAT(Set(R"({"Options":{"safe":true}})", {"options", "depth"}), HasSubstr("has 'Options'"));
+  EXPECT_THAT(Set(R"({"a":{"B":{"safe":true}}})", {"a", "b", "c"}), HasSubstr("has 'B'"));
+  EXPECT_EQ(Set(R"({"A":{},"a":{}})", {"a", "b"}), R"({"A":{"b":400},"a":{"b":400}})");
 }
 
 TEST(JsonField, IsSetAndEveryOtherByteStays) {

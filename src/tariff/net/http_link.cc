@@ -14,6 +14,7 @@ constexpr size_t kMaxBacklogBytes = 32 << 10;
 constexpr size_t kLongJsonBytes = 8 << 10;
 // A response up to this size fits in the socket, and needs no memory of its own.
 constexpr size_t kSmallResponseBytes = 16 << 10;
+constexpr std::string_view kStartOfAnyResponse = "HTTP/1.1 ";
 constexpr Duration kLinger = std::chrono::seconds(2);
 
 size_t MostBytes(HttpRoute route) { return route == HttpRoute::kRank ? kMaxJsonBytes : kMaxPayloadBytes; }
@@ -79,6 +80,19 @@ void HttpLink::Read(Time now, std::string_view bytes, Time arrived) {
   if (bytes.empty() || overflowed_ || (state_ != State::kAwaited && state_ != State::kWritten)) return;
   overflowed_ = backlog_.size() + bytes.size() > kMaxBacklogBytes;
   if (!overflowed_) backlog_.append(bytes);
+}
+
+// A caller that has left looks like one that has only closed its sending side, until it is sent something. So
+// the response's first bytes go ahead, and the reset from a caller that has left cancels its request.
+bool HttpLink::OnInputEnd(Time /*now*/) {
+  input_ended_ = true;
+  if (state_ == State::kAwaited) {
+    stream_->Write(kStartOfAnyResponse);
+    sent_ahead_ = kStartOfAnyResponse.size();
+  } else if (state_ != State::kWritten) {
+    stream_->Finish();
+  }
+  return true;
 }
 
 bool HttpLink::Reserve(size_t bytes) { return memory_.emplace(share_).Take(bytes); }
@@ -221,6 +235,7 @@ void HttpLink::PassOn(const v1::RankResponse& response) {
     if (!IsTariffHeader(field.name)) AppendField(field.name, field.value, out);
   }
   AppendTariffHeaders(response, out);
+  AppendLengthLeftOut(head, reader_.head().method == "HEAD", out);
   Write(head.status, *body);
 }
 
@@ -262,12 +277,12 @@ void HttpLink::Write(int status, std::string_view body) {
   std::string& out = context_.head;
   if (!bodiless) absl::StrAppend(&out, "Content-Length: ", body.size(), "\r\n");
   if (closes || request.http10) AppendField("Connection", closes ? "close" : "keep-alive", out);
-  stream_->Write(out.append("\r\n"));
+  stream_->Write(std::string_view(out.append("\r\n")).substr(std::exchange(sent_ahead_, 0)));
   if (!bodiless) stream_->Write(body);
   if (!closes) return Enter(State::kWritten, Now());
   Linger(Now());
   // A client that has asked for the end sends no more, and may be waiting for it.
-  if (!unread && !request.keep_alive) stream_->Finish();
+  if (input_ended_ || (!unread && !request.keep_alive)) stream_->Finish();
 }
 
 void HttpLink::Linger(Time now) {
@@ -282,6 +297,7 @@ void HttpLink::Resume(Time now) {
     reader_.Reset();
     Enter(State::kHead, now);
     if (!backlog_.empty()) Read(now, std::exchange(backlog_, {}), now);
+    if (input_ended_ && (state_ == State::kHead || state_ == State::kBody)) stream_->Finish();
   }
 }
 

@@ -65,6 +65,7 @@ class HttpLink final : public Link, public std::enable_shared_from_this<HttpLink
   void OnReady(Time now, const Credential& peer) override;
   void OnBytes(Time now, std::string_view bytes) override;
   void OnFlush(Time now) override;
+  bool OnInputEnd(Time now) override;
   void OnEnd(Time now, std::string_view /*why*/) override { End(now); }
   void OnTimer(Time now);
   bool Arriving() const { return state_ == State::kBody || (state_ == State::kHead && reader_.begun()); }
@@ -84,7 +85,7 @@ class HttpLink final : public Link, public std::enable_shared_from_this<HttpLink
   // For a refusal that the role does not see.
   void RefuseUnseen(v1::Refusal::Reason reason);
   void Reject(int status, absl::string_view why);
-  // The context's `head` has the first line and the end-to-end fields.
+  // The context's `head` has the first line and the end-to-end fields, and any length of a body left out.
   void Write(int status, std::string_view body);
   void Linger(Time now);
   // Goes on to the next request, if the last response has all but left.
@@ -108,6 +109,9 @@ class HttpLink final : public Link, public std::enable_shared_from_this<HttpLink
   // Some was dropped, so the connection must close. The client then sends again what has no response.
   bool overflowed_ = false;
   bool last_ = false;
+  bool input_ended_ = false;
+  // So much of the next response has been sent ahead.
+  size_t sent_ahead_ = 0;
 
   // These are of the present request.
   HttpRoute route_ = HttpRoute::kRank;

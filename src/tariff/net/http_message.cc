@@ -19,6 +19,7 @@ using Error = boost::beast::error_code;
 using Text = boost::beast::string_view;
 
 constexpr std::string_view kEndOfHead = "\r\n\r\n";
+constexpr size_t kEndOfStatus = std::string_view("HTTP/1.1 200").size();
 constexpr size_t kMaxPendingBytes = 4 << 10;
 // Thousands of connections may be idle.
 constexpr size_t kKeptBytes = 2 << 10;
@@ -96,11 +97,8 @@ class Parser final : public http::basic_parser<kIsRequest> {
       }
     }
     head_.keep_alive = this->keep_alive();
-    if (this->is_done()) {
-      head_.body_bytes = 0;
-    } else if (const auto length = this->content_length()) {
-      head_.body_bytes = *length;
-    }
+    if (const auto length = this->content_length()) head_.content_length = *length;
+    head_.body_bytes = this->is_done() ? 0 : head_.content_length;
   }
 
   size_t on_body_impl(Text bytes, Error& /*error*/) override {
@@ -147,6 +145,11 @@ void AppendStatusLine(int status, std::string_view reason, std::string& out) {
   out.append(reason).append("\r\n");
 }
 
+void AppendLengthLeftOut(const HttpHead& response, bool to_head, std::string& out) {
+  if (response.content_length && response.status != 204 && (to_head || response.status == 304))
+    absl::StrAppend(&out, "Content-Length: ", *response.content_length, "\r\n");
+}
+
 std::string LastResponse(int status, std::string_view content_type, std::string_view body) {
   std::string out;
   AppendStatusLine(status, ReasonOf(status), out);
@@ -186,6 +189,7 @@ class HttpReader::Parsers {
   bool ends_at_close() const {
     return std::visit([](auto& parser) { return parser.is_header_done() && parser.need_eof(); }, parser_);
   }
+  Kind kind() const { return kind_; }
   bool bodiless() const { return bodiless_; }
 
  private:
@@ -225,6 +229,9 @@ absl::StatusOr<bool> HttpReader::ReadHead(std::string_view& bytes) {
     return absl::OutOfRangeError(
         absl::StrCat("the first line and headers are over ", kMaxHttpHeadBytes, " bytes"));
   bytes.remove_prefix(text_.size() - had);
+  // Beast demands the space before a reason, which some servers leave out with the reason.
+  if (parsers_->kind() == Kind::kResponses && text_.size() > kEndOfStatus && text_[kEndOfStatus] == '\r')
+    text_.insert(kEndOfStatus, 1, ' ');
   if (end == text_.npos && had > 0) return false;
   // A first piece is parsed too, so that another protocol fails at once.
   if (const absl::StatusOr<size_t> taken = parsers_->Put(text_, nullptr); !taken.ok()) return taken.status();

@@ -39,6 +39,8 @@ struct HttpHead {
   std::vector<Field> fields;
   // Unknown for a body that is chunked, or ends with the connection.
   std::optional<uint64_t> body_bytes;
+  // As the message states it, even if it has no body.
+  std::optional<uint64_t> content_length;
   bool http10 = false;
   bool keep_alive = false;
   bool expects_continue = false;
@@ -46,6 +48,8 @@ struct HttpHead {
 
 void AppendField(std::string_view name, std::string_view value, std::string& out);
 void AppendStatusLine(int status, std::string_view reason, std::string& out);
+// The Content-Length of a response to a HEAD, or of a 304, which frames nothing and so is end to end.
+void AppendLengthLeftOut(const HttpHead& response, bool to_head, std::string& out);
 // A whole response, after which the connection closes.
 std::string LastResponse(int status, std::string_view content_type, std::string_view body);
 // The last response to a peer that may not connect.

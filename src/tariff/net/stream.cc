@@ -153,11 +153,13 @@ class TcpStream final : public Stream {
       FlushSoon();
     }
     if (events == EPOLLOUT && undelivered_.empty()) return;
+    if (input_ended_ && undelivered_.empty()) return End("");
     const std::weak_ptr alive = alive_;
     read_until_ = Now() + loop_.quantum();
     slice_ = 0;
     const bool resumed = !undelivered_.empty();
     if (resumed) Deliver(loop_.Tick(), std::exchange(undelivered_, {}), alive);
+    if (!alive.expired() && resumed && input_ended_) return EndInput();
     if (!alive.expired() && (!resumed || Now() < read_until_)) Read(alive);
     if (alive.expired() || !options_.caller || !ready_) return;
     if (!gone) socket_->SetRank(Now() >= read_until_ ? Rank::kHeavy : Rank::kLight);
@@ -177,10 +179,10 @@ class TcpStream final : public Stream {
       const ssize_t size = recv(socket_->number(), buffer.data(), most, 0);
       if (size == static_cast<ssize_t>(most)) emptied_at_.reset();
       if (size < 0 && errno == EAGAIN) return;
-      if (size <= 0) return End(size == 0 ? "" : LastError());
+      if (size <= 0) return size == 0 ? EndInput() : End(LastError());
       empty_at_ = std::max(empty_at_, marks_.OnRead(size));
       OnInput({buffer.data(), static_cast<size_t>(size)}, alive);
-      if (size < static_cast<ssize_t>(most) || alive.expired() || Stepping()) return;
+      if (size < static_cast<ssize_t>(most) || alive.expired() || Stepping() || input_ended_) return;
       const Time now = Now();
       if (now >= read_until_) {
         // If that was all, a quiet spell may follow, which is no backlog.
@@ -213,7 +215,15 @@ class TcpStream final : public Stream {
   void Await() {
     // Epoll always tells of a reset, so during a step it may do that only once.
     if (Stepping()) return socket_->Await(EPOLLONESHOT);
-    socket_->Await(Sated() || !undelivered_.empty() ? kInput | EPOLLOUT : kInput);
+    const uint32_t input = input_ended_ ? uint32_t{EPOLLHUP} : kInput;
+    socket_->Await(Sated() || !undelivered_.empty() ? input | EPOLLOUT : input);
+  }
+
+  // The handler hears of it after the last bytes.
+  void EndInput() {
+    input_ended_ = true;
+    if (undelivered_.empty() && !(ready_ && handler_->OnInputEnd(loop_.Tick()))) return End("");
+    Await();
   }
 
   bool Stepping() const { return secure() && !tls_; }
@@ -267,6 +277,7 @@ class TcpStream final : public Stream {
         beside_left_ -= some.size();
       }
       const absl::StatusOr<std::string_view> plaintext = tls_->Decrypt(buffer);
+      if (absl::IsOutOfRange(plaintext.status())) return EndInput();
       if (!plaintext.ok()) return End(std::string(plaintext.status().message()));
       if (plaintext->empty()) return;
       Deliver(now, *plaintext, alive);
@@ -432,6 +443,7 @@ class TcpStream final : public Stream {
   std::unique_ptr<TlsSession> tls_;
   bool connected_ = false;
   bool ready_ = false;
+  bool input_ended_ = false;
   bool blocked_ = false;
   bool flush_due_ = false;
   bool finishing_ = false;

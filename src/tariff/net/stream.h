@@ -41,6 +41,9 @@ class Stream {
     virtual void OnBytes(Time now, std::string_view bytes) = 0;
     // The last chance to add to Output() before it is written.
     virtual void OnFlush(Time /*now*/) {}
+    // The peer sends no more, but may still read. Returns whether to stay open until Finish, or until a write
+    // shows that the peer has gone. It must not drop the stream.
+    virtual bool OnInputEnd(Time /*now*/) { return false; }
     // The last call. `why` is empty if the peer simply closed.
     virtual void OnEnd(Time now, std::string_view why) = 0;
   };

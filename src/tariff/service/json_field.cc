@@ -70,15 +70,24 @@ class Cutter final : public nlohmann::json_sax<Json> {
     if (depth_ != parents_.size()) return true;
     const std::string& wanted = path_[depth_ - 1];
     on_path_ = absl::EqualsIgnoreCase(name, wanted);
-    parents_.back() = {.has_keys = true, .has_child = parents_.back().has_child || name == wanted};
+    Parent& parent = parents_.back();
+    parent.has_keys = true;
+    parent.has_child = parent.has_child || name == wanted;
+    if (on_path_ && depth_ < path_.size()) parent.spelling = name;
     key_end_ = read_;
     return true;
   }
   bool end_object() override {
     if (depth_-- != parents_.size()) return true;
-    const Parent parent = parents_.back();
+    const Parent parent = std::move(parents_.back());
     parents_.pop_back();
     if (parent.has_child) return true;
+    if (!parent.spelling.empty()) {
+      fault_ = absl::InvalidArgumentError(absl::StrCat("the body has '", parent.spelling,
+                                                       "', but the depth goes in ", absl::StrJoin(path_, "."),
+                                                       "; spell it that way"));
+      return false;
+    }
     CopyUpTo(read_ - 1);
     if (parent.has_keys) pieces_.back() += ',';
     Insert(path_.subspan(depth_));
@@ -95,6 +104,8 @@ class Cutter final : public nlohmann::json_sax<Json> {
   struct Parent {
     bool has_keys = false;
     bool has_child = false;
+    // Of a key that may be taken for the next object on the path.
+    std::string spelling;
   };
 
   bool Scalar(size_t end) {

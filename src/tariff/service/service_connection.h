@@ -11,7 +11,9 @@
 
 namespace tariff::service {
 
-// Makes HTTP calls to one address, one at a time, on a connection that it keeps alive.
+// Makes HTTP calls to one address, one at a time, each on a new connection. Nothing in HTTP/1 ties a response
+// to its request, so on a kept connection whatever a service sent late for one caller would pass for the next
+// one's response (journal/http-service-host.md).
 class ServiceConnection final : Stream::Handler {
  public:
   static constexpr size_t kMaxResponseBytes = 15 << 20;
@@ -24,9 +26,6 @@ class ServiceConnection final : Stream::Handler {
     // If empty, the call only makes a connection, and its status is 200.
     std::string bytes;
     bool is_head = false;
-    // A server may close an idle connection just as a request leaves. This one is then sent again on a new
-    // connection. Any other avoids the race, by using no connection that has idled for long.
-    bool repeatable = true;
     // The call is abandoned then.
     Time until = kNever;
   };
@@ -38,7 +37,7 @@ class ServiceConnection final : Stream::Handler {
       : loop_(loop), address_(std::move(address)), done_(std::move(done)) {}
 
   // `done` runs once, later. No call is under way.
-  void Call(Time now, Request request);
+  void Call(Request request);
 
  private:
   void OnReady(Time now, const Credential& peer) override;
@@ -46,26 +45,25 @@ class ServiceConnection final : Stream::Handler {
   void OnEnd(Time now, std::string_view why) override;
 
   void Connect();
-  void Send();
+  void OnConnected(absl::StatusOr<Descriptor> socket);
   // Whether the response is complete.
   absl::StatusOr<bool> Read(std::string_view& bytes);
-  void Finish(Time now, const absl::Status& status, bool keep);
+  void Finish(Time now, const absl::Status& status);
 
   Loop& loop_;
   const std::string address_;
   const Done done_;
+  // Where the last call went. A name is looked up again only once that fails.
+  std::optional<Endpoint> reached_;
+  // The rest is of the call that is under way.
+  Request request_;
   std::optional<Connector> connector_;
   std::unique_ptr<Stream> stream_;
   // The stream's.
   int socket_ = -1;
-  Time idle_since_;
-  // The rest is of the call that is under way.
-  std::optional<Request> request_;
-  // It went out on a connection that had been idle, and nothing has come back.
-  bool may_be_stale_ = false;
   HttpReader reader_{HttpReader::Kind::kResponses};
   Response response_;
-  Timer timeout_{loop_, [this](Time now) { Finish(now, absl::DeadlineExceededError("no response"), false); }};
+  Timer timeout_{loop_, [this](Time now) { Finish(now, absl::DeadlineExceededError("no response")); }};
 };
 
 }  // namespace tariff::service

@@ -30,10 +30,9 @@ class ServiceLanes::Lane {
     const Batch& batch = call_.batches.front();
     const ServiceRequest& request = ranking().request();
     connection_.Call(
-        now, {.bytes = request.Write(owner_.service_.ValueFor(batch.end).value_or(""), batch.due - now),
-              .is_head = request.is_head(),
-              .repeatable = ranking().repeatable(),
-              .until = now + call_.limit + owner_.longest_call_});
+        {.bytes = request.Write(owner_.service_.ValueFor(batch.end).value_or(""), batch.due - now),
+         .is_head = request.is_head(),
+         .until = now + call_.limit + owner_.longest_call_});
   }
 
  private:
@@ -86,7 +85,7 @@ void ServiceLanes::Probe(Time now) {
   const std::string& path = service_.health_path;
   const std::string get =
       absl::StrCat("GET ", path, " HTTP/1.1\r\nHost: ", service_.authority, "\r\nConnection: close\r\n\r\n");
-  probes_.Call(now, {.bytes = path.empty() ? "" : get, .until = now + kLongestProbe});
+  probes_.Call({.bytes = path.empty() ? "" : get, .until = now + kLongestProbe});
 }
 
 void ServiceLanes::OnProbed(Time now, const absl::StatusOr<ServiceConnection::Response>& response) {

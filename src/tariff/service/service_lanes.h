@@ -9,7 +9,7 @@
 
 namespace tariff::service {
 
-// Lanes that call an HTTP service from the loop, each on a connection of its own. The rankings must come from
+// Lanes that call an HTTP service from the loop. The rankings must come from
 // a ServiceRanker.
 //
 // A service goes on with a call that nobody awaits. So a lane stays busy, and is charged, until the response

@@ -35,12 +35,12 @@ absl::StatusOr<std::unique_ptr<Ranking>> ServiceRanker::Begin(const v1::RankRequ
   for (int depth = 0; depth < catalog.depth_count(); ++depth) {
     const std::vector<Stage>& stages = catalog.depths()[depth].stages;
     const bool can_ask = stages.size() == 1 && service_.ValueFor(stages.front().items);
-    if (!can_ask || (depth != kBaseline && !made->has_depth())) excluded |= DepthSet{1} << depth;
+    if (!can_ask) excluded |= DepthSet{1} << depth;
   }
   if (Has(excluded, kBaseline))
     return absl::FailedPreconditionError(
         "a service's baseline must be one stage, and among any --depth-values");
-  return std::make_unique<ServiceRanking>(*std::move(made), excluded, catalog.second_calls());
+  return std::make_unique<ServiceRanking>(*std::move(made), excluded);
 }
 
 }  // namespace tariff::service

@@ -13,8 +13,8 @@ namespace tariff::service {
 // response, packed in the payload.
 class ServiceRanking final : public Ranking {
  public:
-  ServiceRanking(ServiceRequest request, DepthSet excluded, bool repeatable)
-      : request_(std::move(request)), excluded_(excluded), repeatable_(repeatable) {}
+  ServiceRanking(ServiceRequest request, DepthSet excluded)
+      : request_(std::move(request)), excluded_(excluded) {}
 
   void Open(const Depth& /*depth*/, int /*stage*/) override {}
   // Fails: ServiceLanes use `request` and Take instead.
@@ -24,8 +24,6 @@ class ServiceRanking final : public Ranking {
   bool Listwise(int /*scorer*/) const noexcept override { return true; }
 
   const ServiceRequest& request() const { return request_; }
-  // Whether the service may get it twice.
-  bool repeatable() const { return repeatable_; }
   // Takes the response to a call for so many items, and returns how many the service has ranked. An error is
   // as for Score.
   absl::StatusOr<int> Take(int items, int status, std::string packed);
@@ -35,7 +33,6 @@ class ServiceRanking final : public Ranking {
  private:
   const ServiceRequest request_;
   const DepthSet excluded_;
-  const bool repeatable_;
   // By items.
   absl::InlinedVector<std::pair<int, std::string>, 2> responses_;
   bool rejected_ = false;

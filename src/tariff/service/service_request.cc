@@ -5,6 +5,7 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
 #include "tariff/net/http_api.h"
 #include "tariff/service/json_field.h"
@@ -69,9 +70,13 @@ absl::StatusOr<ServiceRequest> ServiceRequest::Make(const Service& service, cons
   const std::string& trace = request.traceparent();
   if (!trace.empty() && !head.Find("traceparent") && std::ranges::all_of(trace, absl::ascii_isgraph))
     AppendField("traceparent", trace, made.fields_);
-  if (service.place != Service::Place::kField || body->empty()) {
+  if (service.place != Service::Place::kField) {
     made.body_.emplace_back(*body);
     return made;
+  }
+  if (body->empty()) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "the request has no body, and the depth goes in the JSON field ", absl::StrJoin(service.names, ".")));
   }
   absl::StatusOr<std::vector<std::string>> pieces = CutAroundField(*body, service.names);
   if (!pieces.ok()) return pieces.status();
@@ -88,7 +93,8 @@ std::string ServiceRequest::Write(std::string_view value, Duration time_left) co
   out.append(start_).append(service_->place == Service::Place::kQuery ? value : "").append(" HTTP/1.1\r\n");
   out.append(fields_);
   if (service_->place == Service::Place::kHeader) AppendField(service_->names.front(), value, out);
-  absl::StrAppend(&out, "X-Tariff-Timeout-Ms: ", std::max<int64_t>(time_left / FromMillis(1), 1), "\r\n");
+  absl::StrAppend(&out, "Connection: close\r\nX-Tariff-Timeout-Ms: ",
+                  std::max<int64_t>(time_left / FromMillis(1), 1), "\r\n");
   if (body_bytes > 0 || !(is_head() || start_.starts_with("GET ")))
     absl::StrAppend(&out, "Content-Length: ", body_bytes, "\r\n");
   out.append("\r\n");

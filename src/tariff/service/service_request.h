@@ -21,8 +21,6 @@ class ServiceRequest {
 
   // The bytes to send. `value` is from Service::ValueFor.
   std::string Write(std::string_view value, Duration time_left) const;
-  // False if the depth goes in the body, and it has none.
-  bool has_depth() const { return service_->place != Service::Place::kField || body_.size() > 1; }
   bool is_head() const { return start_.starts_with("HEAD "); }
 
  private:

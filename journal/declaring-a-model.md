@@ -93,9 +93,36 @@ Context beside an item's own feature needs no key, since that feature proves the
 
 The times are those of the last write, which a copy either keeps or sets, and they count only when contents differ. Files whose times are all the same are in doubt at any overwrite.
 
+## Checks on real requests
+
+Made-up items had left three ways to a wrong answer: a model that sorts, where a `sample` makes all items alike; an effect of the list that only some values have; and a history, declared as items, that only some values move.
+More made-up values would only move the line. So `Audit` checks the requests' own runs.
+
+| mistake | check | when | so |
+| --- | --- | --- | --- |
+| The model sorts. | Reverse the items. Sorted scores that stay in place, and are all the same for copies of one item, were sorted by the model. | Every run with sorted scores, until one run has shown that it does not sort. The load usually has. | It is closed, and a sound model pays two runs at most. |
+| A history is declared as items. | Score the best item alone, where the history counts once. | Every run that repeats context for an input which the model runs without a row for each item. The load tries each set of inputs for that, which depends on no values. | It is closed for files of open length, down to rounding. |
+| A false `listwise = false`, or swapped `items` and `batch`. | The same, also under the swapped `dims`. | A file's first 64 runs, one in 64, and 100,000 after a failure. | It is narrowed. |
+
+The last cannot be closed while `listwise = false` does anything. A model is a black box that may compare items on any one input. To be sure of a split or shared run, the host would have to make the whole, unshared run as well.
+An analysis of the graph could prove independence for simple operators, but not for a server, or through the computed shapes that exporters write.
+
+- **A failed check fails only its run.** To condemn the version would let one request with odd values stop every host.
+- **Wrong guess: an input that runs with fewer rows is a history, so refuse to repeat it.** A sound model that takes the diagonal of users times items also runs so, and three tests failed. Such an input is now only checked on every run.
+
+## A graph and its data
+
+A host that starts has only the files. Version 2's graph beside version 1's data is, byte for byte, a sound model that someone could have exported. Only a checksum in the graph, or the files' times, can say otherwise.
+
+| rule | verdict |
+| --- | --- |
+| Demand a checksum. | The only sound one. But exporters write none, so it would refuse every model with external data that runs today, and add a step to each export. |
+| Verify a checksum that is there. | Chosen. Such data may also keep its name. |
+| Remember pairs on the host's disk. | It does nothing for a new machine or pod, which is when hosts start. |
+| Wait while the two were written further apart than a copy takes. | Chosen: a minute, and 10 MB a second. A mix's files lie as far apart as its versions do. The host serves by itself once the copy ends, unless that paused for longer. |
+
 ## What no check catches
 
-- Swapped `items` and `batch`, a false `listwise = false`, or a history as `items` without `listwise = true`, where made-up values show no effect of the list.
-- A model that sorts its output, if its items have a `sample` and so are all alike.
+- An effect of the list on a request that is not sampled, or within the tolerance, or in a model that adds noise.
 - A wrong `column`, features in the wrong order, or a false `zero_padding` or `repeated`.
-- The mix of a host that starts in the middle of a copy, until the copy ends. It stays if the pause was longer than the time between the versions.
+- The mix of a host that starts in the middle of a copy, without a checksum, if a build tool has set all times alike or if about a minute lies between the versions.

@@ -1,5 +1,6 @@
 """A model's meaning is declared: undeclared models are refused, declared ones exact, and mistakes caught."""
 
+import hashlib
 import os
 import re
 import time
@@ -13,7 +14,6 @@ import pytest
 from pytest import approx
 
 from harness import wait_for
-from known_bug import known_bug, promise
 from model_fleet import ONE_SCORER, api  # noqa: F401
 from onnx_fleet import FIRST, LOADED, declare, dims, models, refusal_of, serve, shop, switch  # noqa: F401
 from onnx_models import T, model, node
@@ -372,25 +372,19 @@ def test_a_copy_that_pauses_mixes_no_versions(shop, tmp_path, order):
     wait_for(lambda: shop.scores([7], x=[1]) == {7: 33})
 
 
-def start_amid_a_copy(shop, tmp_path, copied, pause=60):
-    """Version 1 is a day old, and the files of version 2 are written `pause` seconds apart. Returns a
-    function that ends the copy, and waits for the host's verdict."""
+def start_amid_a_copy(shop, tmp_path, copied, pause=60, age=DAY, export=export):
+    """Version 1 is `age` seconds old, and the files of version 2 are written `pause` seconds apart. Returns a
+    function that ends the copy."""
     export(shop.models, 1, "weights")
     second = export(tmp_path / "second", 2, "weights")
     rest, = {"first.onnx", "weights"} - {copied}
     began = time.time() - pause
     for name, written in (copied, began), (rest, began + pause):
-        os.utime(shop.models / name, (began - DAY,) * 2)
+        os.utime(shop.models / name, (began - age,) * 2)
         os.utime(second / name, (written,) * 2)
     (second / copied).rename(shop.models / copied)
     shop.start_with(ONE_SCORER)
-    shop.await_ready()
-
-    def end():
-        (second / rest).rename(shop.models / rest)
-        shop.await_log("Give each version's data a new name")
-
-    return end
+    return lambda: (second / rest).rename(shop.models / rest)
 
 
 def score_or_none(shop):
@@ -402,7 +396,10 @@ def score_or_none(shop):
 
 @pytest.mark.parametrize("copied", ["first.onnx", "weights"])
 def test_a_host_that_started_amid_a_copy_drops_the_mix_when_the_copy_ends(shop, tmp_path, copied):
-    start_amid_a_copy(shop, tmp_path, copied)()
+    end = start_amid_a_copy(shop, tmp_path, copied, pause=10, age=20)
+    shop.await_ready()
+    end()
+    shop.await_log("Give each version's data a new name")
     assert re.search("Restart the host .*; it gets no work", shop.host_log(0))
     assert score_or_none(shop) is None
     third = export(tmp_path / "third", 3, "weights3")
@@ -411,33 +408,90 @@ def test_a_host_that_started_amid_a_copy_drops_the_mix_when_the_copy_ends(shop, 
     wait_for(lambda: score_or_none(shop) == 33)
 
 
-@known_bug("nothing ties a graph to its external data")
-def test_a_mix_is_not_served_while_its_copy_lasts(shop, tmp_path):
-    start_amid_a_copy(shop, tmp_path, "first.onnx")
-    promise(score_or_none(shop) in (None, 11, 22), "a mix serves")
+@pytest.mark.parametrize("copied", ["first.onnx", "weights"])
+def test_a_mix_is_not_served_while_its_copy_lasts(shop, tmp_path, copied):
+    end = start_amid_a_copy(shop, tmp_path, copied, pause=50)
+    shop.await_log("may be of two versions")
+    assert LOADED not in shop.host_log(0) and score_or_none(shop) is None
+    end()
+    assert wait_for(lambda: score_or_none(shop)) == 22
 
 
-@known_bug("the files' times make the mix the likelier pair")
 def test_a_mix_is_not_served_after_a_long_pause_of_its_copy(shop, tmp_path):
-    start_amid_a_copy(shop, tmp_path, "first.onnx", pause=2 * DAY)()
-    promise(score_or_none(shop) in (None, 11, 22), "a mix serves")
+    end = start_amid_a_copy(shop, tmp_path, "first.onnx", pause=2 * DAY)
+    shop.await_log("`touch` both")
+    end()
+    assert score_or_none(shop) is None
+    for name in "first.onnx", "weights":
+        (shop.models / name).touch()
+    assert wait_for(lambda: score_or_none(shop)) == 22
 
 
-@known_bug("made-up items show no effect of the list")
+def test_a_checksum_ties_a_graph_to_its_data_whatever_their_times(shop, tmp_path):
+    def with_checksum(folder, version, data):
+        file = str(export(folder, version, data) / "first.onnx")
+        built = onnx.load(file, load_external_data=False)
+        built.graph.initializer[0].external_data.add(
+            key="checksum", value=hashlib.sha1((folder / data).read_bytes()).hexdigest())
+        (folder / "first.onnx").write_bytes(built.SerializeToString())
+        return folder
+
+    end = start_amid_a_copy(shop, tmp_path, "first.onnx", pause=DAY, age=0, export=with_checksum)
+    shop.await_log("does not have the checksum")
+    end()
+    assert wait_for(lambda: score_or_none(shop)) == 22
+
+
+def above_a_million(name):
+    return [node("Sub", [name, "million"], ["less"]), node("Relu", ["less"], ["above"])]
+
+
+MILLION = np.float32(1e6)
+
+
 @pytest.mark.parametrize("keys", ["", "listwise = false"])
 def test_a_hidden_history_is_not_repeated(declare, keys):
     """Only entries above a million count."""
-    nodes = [node("Sub", ["seen", "million"], ["less"]), node("Relu", ["less"], ["above"]),
-             node("ReduceSum", ["above"], ["sum"]), node("Add", ["x", "sum"], ["y"])]
-    built = model(nodes, [real("x", "n"), real("seen", "h")], [real("y", "n")], million=np.float32(1e6))
-    scores = declare(built, keys, seen=["n"]).scores([7, 8], {"seen": [1_000_001]}, x=[1, 2])
-    promise(scores == {7: 2, 8: 3}, "the history counts once for each item")
+    nodes = [*above_a_million("seen"), node("ReduceSum", ["above"], ["sum"]),
+             node("Add", ["x", "sum"], ["y"])]
+    built = model(nodes, [real("x", "n"), real("seen", "h")], [real("y", "n")], million=MILLION)
+    fleet = declare(built, keys, seen=["n"])
+    # More than the runs that are all checked at first.
+    for _ in range(70):
+        assert fleet.scores([7, 8], {"seen": [1]}, x=[1, 2]) == {7: 1, 8: 2}
+    assert '"length" if it is a history' in fleet.error([7, 8], {"seen": [1_000_001]}, x=[1, 2])
+    assert declare(built, keys).scores([7, 8], {"seen": [1_000_001]}, x=[1, 2]) == {7: 2, 8: 3}
 
 
-@known_bug("a sample makes all made-up items alike")
-def test_a_hidden_sort_decides_no_ranking(switch):
-    items = switch(sorts("best"), "sample.x = 1").rank([7, 8], x=[1, 5]).items
-    promise(items == [8, 7], "the items come back in the order sent")
+def test_a_hidden_history_of_two_inputs_is_not_repeated(declare):
+    nodes = [*above_a_million("seen"), node("Mul", ["above", "weight"], ["all"]),
+             node("ReduceSum", ["all"], ["sum"]), node("Add", ["x", "sum"], ["y"])]
+    inputs = [real("x", "n"), real("seen", "h"), real("weight", "h")]
+    fleet = declare(model(nodes, inputs, [real("y", "n")], million=MILLION), seen=["n"], weight=["n"])
+    error = fleet.error([7, 8], {"seen": [1_000_001], "weight": [1]}, x=[1, 500])
+    assert '"length" if it is a history' in error
+
+
+@pytest.mark.parametrize("shape, keys, cause", [
+    (["n"], "listwise = false", "state listwise = true"), (["n", "b"], "", "along another dimension"),
+])
+def test_an_effect_of_the_list_that_only_real_values_show_fails_their_requests(declare, shape, keys, cause):
+    """Each x, less the list's mean of what is above a million."""
+    nodes = [*above_a_million("x"), node("ReduceMean", ["above"], ["mean"], axes=[-1]),
+             node("Mul", ["mean", "million"], ["all"]), node("Sub", ["x", "all"], ["y"])]
+    fleet = declare(model(nodes, [real("x", *shape)], [real("y", *shape)], million=MILLION), keys)
+    # More than the runs that are all checked at first.
+    for _ in range(50):
+        assert cause in fleet.error([7, 8], x=[2e6, 3e6])
+    assert fleet.scores([7, 8], x=[1, 5]) == {7: 1, 8: 5}
+
+
+@pytest.mark.parametrize("keys", ["", "listwise = true", "listwise = false"])
+def test_a_hidden_sort_decides_no_ranking(switch, keys):
+    fleet = switch(sorts("best"), "sample.x = 1\n" + keys)
+    assert fleet.scores([7, 8], x=[2, 2]) == {7: 2, 8: 2}
+    for x in [1, 5], [5, 1], [1, 5, 1]:
+        assert "sorts its scores" in fleet.error(range(len(x)), x=x)
 
 
 def test_an_earlier_model_stays_though_a_new_input_needs_dims(shop):

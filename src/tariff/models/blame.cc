@@ -81,7 +81,7 @@ absl::Status RetryOrBlame(const Checked& model, const Rows& rows, const absl::St
   Retries retries(mapping.spec(), turns, slice, took);
   bool same_text = true;
   for (int retry = 0; retry < (mapping.spec().server.empty() ? 1 : kRetriesAtAServer); ++retry) {
-    const auto again = retries.Run([&] { return mapping.Score({&rows, 1}, slice.due); });
+    const auto again = retries.Run([&] { return model.Score({&rows, 1}, slice.due); });
     if (!again) return ModelsFault(failure);
     if (again->ok() || DidNotRun(*again)) return *again;
     same_text = same_text && again == failure;

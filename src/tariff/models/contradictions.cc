@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "absl/strings/match.h"
+#include "tariff/models/distance.h"
 #include "tariff/models/invalid.h"
 #include "tariff/models/lines_to_add.h"
 #include "tariff/models/made_up.h"
@@ -12,16 +13,13 @@
 namespace tariff::models {
 namespace {
 
-using Scores = std::vector<Exact>;
-
-// An effect of the list is one that passes the sum of these three.
-constexpr Exact kOfRange = 0.02;
 constexpr Exact kTimesNoise = 4;
-// Of the largest score. An accelerator may compute in 16 bits, and with another kernel for each size.
-constexpr Exact kRoundingOfFiles = 1e-3;
-constexpr Exact kRoundingOfServers = 2e-2;
 
 constexpr int kItems = 8;
+// Neither 1 nor a divisor of kItems, which could be broadcast or reshaped to fit.
+constexpr int kFewerItems = 3;
+// Enough for every set of ten inputs, or every pair of 44.
+constexpr int kMostUnevenTrials = 1024;
 // The first entry may happen to be the one that a maximum picks.
 constexpr int kDraws = 12;
 // The first few ids are often padding. A server gets none above 1, since one outside a table can end it.
@@ -32,18 +30,6 @@ constexpr float kRawScale = 1000;
 
 constexpr const char* kIfRight =
     ". If the dims are right, write the other open dimension's size as a number, which is 1 for a batch";
-
-// A score that is scaled by the list's range is NaN in a list of one.
-Exact Distance(Exact a, Exact b) {
-  if (std::isnan(a) != std::isnan(b)) return INFINITY;
-  return a == b || std::isnan(a) ? 0 : std::abs(a - b);
-}
-
-Exact Distance(const Scores& a, const Scores& b) {
-  Exact most = 0;
-  for (size_t at = 0; at < a.size(); ++at) most = std::max(most, Distance(a[at], b[at]));
-  return most;
-}
 
 // Varies the items' whole numbers as far as the model takes them, and gives their scores.
 absl::StatusOr<Scores> Vary(const Mapping& mapping, MadeUp& items) {
@@ -69,13 +55,9 @@ absl::StatusOr<bool> DifferAlone(const Mapping& mapping, const MadeUp& items,
   }
   const absl::StatusOr<Scores> again = items.Score();
   if (!again.ok()) return again.status();
-  Scores finite = *together;
-  std::erase_if(finite, [](Exact score) { return !std::isfinite(score); });
-  if (finite.empty()) return false;
-  const auto [least, most] = std::ranges::minmax(finite);
-  const Exact rounding = mapping.spec().server.empty() ? kRoundingOfFiles : kRoundingOfServers;
-  return Distance(*together, alone) > kOfRange * (most - least) + kTimesNoise * Distance(*together, *again) +
-                                          rounding * std::max(-least, most);
+  if (std::ranges::none_of(*together, [](Exact score) { return std::isfinite(score); })) return false;
+  return Distance(*together, alone) >
+         Tolerance(mapping.spec(), *together) + kTimesNoise * Distance(*together, *again);
 }
 
 // Whether items plainly score otherwise alone than together. False proves nothing.
@@ -166,20 +148,14 @@ std::optional<Mapping> ToTry(const ScorerSpec& spec, const std::shared_ptr<Model
 // For a model whose items do not interact as declared. With its items along its batch, it would get lists of
 // one.
 absl::Status CheckAxisOfItems(const Mapping& mapping, const std::shared_ptr<Model>& model) {
-  ScorerSpec other = mapping.spec();
-  std::string lines;
-  for (const Input& input : mapping.inputs()) {
-    Dims& dims = other.dims[input.port.name] = input.dims;
-    if (const std::optional<Dims> moved = Moved(input, Axis::kItems)) {
-      dims = *moved;
-      absl::StrAppend(&lines, lines.empty() ? "" : " and ", DimsKey(input.port.name), " = ",
-                      FormatDims(dims));
-    } else {
-      std::ranges::replace(dims, Dim{Axis::kItems}, Dim{Axis::kBatch});
-    }
-  }
-  const std::optional<Mapping> tried = lines.empty() ? std::nullopt : ToTry(other, model);
+  const std::optional<Mapping> tried = WithItemsSwapped(mapping, model);
   if (!tried || !ItemsInteract(*tried).value_or(false)) return absl::OkStatus();
+  std::string lines;
+  for (const Input& input : tried->inputs()) {
+    if (!input.per_item) continue;
+    absl::StrAppend(&lines, lines.empty() ? "" : " and ", DimsKey(input.port.name), " = ",
+                    FormatDims(tried->spec().dims.at(input.port.name)));
+  }
   return Invalid("its items affect each other's scores with ", lines,
                  ", and not as declared, where each may be a list of its own", kIfRight);
 }
@@ -202,6 +178,46 @@ absl::Status CheckAxisOfLists(const Mapping& mapping, const std::shared_ptr<Mode
 }
 
 }  // namespace
+
+std::optional<Mapping> WithItemsSwapped(const Mapping& mapping, const std::shared_ptr<Model>& model) {
+  ScorerSpec other = mapping.spec();
+  for (const Input& input : mapping.inputs()) {
+    Dims& dims = other.dims[input.port.name] = input.dims;
+    if (const std::optional<Dims> moved = Moved(input, Axis::kItems)) {
+      dims = *moved;
+    } else {
+      std::ranges::replace(dims, Dim{Axis::kItems}, Dim{Axis::kBatch});
+    }
+  }
+  return ToTry(other, model);
+}
+
+std::vector<size_t> UnpairedInputs(const Mapping& mapping) {
+  std::vector<size_t> per_item;
+  for (size_t index = 0; index < mapping.inputs().size(); ++index) {
+    if (mapping.inputs()[index].per_item) per_item.push_back(index);
+  }
+  if (!mapping.spec().server.empty() || mapping.spec().listwise == true) return {};
+  // Lists that share a length, as a history and its weights do, run only if they are short together.
+  const MadeUp items(mapping, kItems);
+  std::vector<size_t> unpaired;
+  std::vector<size_t> shorter;
+  int trials = 0;
+  for (size_t count = 1; count < per_item.size(); ++count) {
+    std::vector<int> chosen(per_item.size());
+    std::fill_n(chosen.begin(), count, 1);
+    do {
+      if (++trials > kMostUnevenTrials) return unpaired;
+      shorter.clear();
+      for (size_t at = 0; at < chosen.size(); ++at) {
+        if (chosen[at] != 0) shorter.push_back(per_item[at]);
+      }
+      if (items.RunsWithFewerRows(shorter, kFewerItems))
+        unpaired.insert(unpaired.end(), shorter.begin(), shorter.end());
+    } while (std::ranges::prev_permutation(chosen).found);
+  }
+  return unpaired;
+}
 
 absl::Status CheckAgainstNames(const Mapping& mapping) {
   const auto with_items_named = [&](std::string_view name) {

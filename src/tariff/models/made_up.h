@@ -19,6 +19,10 @@ class MadeUp {
 
   absl::StatusOr<std::vector<Exact>> Score(Time due = kNever) const { return Score(positions_, due); }
   absl::StatusOr<std::vector<Exact>> Score(std::span<const int> positions, Time due = kNever) const;
+  // As Mapping's.
+  bool RunsWithFewerRows(std::span<const size_t> inputs, int fewer) const {
+    return mapping_.RunsWithFewerRows({&feed_, positions_}, inputs, fewer);
+  }
 
   // Whole numbers are all 0 at first, which any table has a row for. This draws them from below `limit`.
   void VaryWholeNumbers(int limit);

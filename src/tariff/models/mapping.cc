@@ -69,14 +69,16 @@ absl::StatusOr<Feed> Mapping::FindFeed(const v1::RankRequest& request, v1::Candi
   return feed;
 }
 
+bool Mapping::RepeatsUnstated(const Input& input, std::span<const Column> columns) const {
+  return input.per_item && std::ranges::all_of(columns, &Column::shared) &&
+         !std::ranges::all_of(input.features, IsNeverAList) &&
+         std::ranges::count(spec_.repeated, input.port.name) == 0;
+}
+
 // No run of a listwise model tells a history from the items, and a repeated one would count once for each.
 // Only a request shows that an input gets nothing but context.
 absl::Status Mapping::CheckRepeats(const Input& input, std::span<const Column> columns) const {
-  if (spec_.listwise != true || !input.per_item || !std::ranges::all_of(columns, &Column::shared) ||
-      std::ranges::all_of(input.features, IsNeverAList) ||
-      std::ranges::count(spec_.repeated, input.port.name) > 0) {
-    return absl::OkStatus();
-  }
+  if (spec_.listwise != true || !RepeatsUnstated(input, columns)) return absl::OkStatus();
   return Invalid(
       "the listwise model's input ", Describe(input.port), R"( has "items", but gets only context, from )",
       absl::StrJoin(input.features, ", "),
@@ -140,6 +142,18 @@ absl::Status Mapping::Score(std::span<const Rows> rows, Time due) const {
     }
   }
   return run.empty() ? absl::OkStatus() : Run(run, items, due);
+}
+
+bool Mapping::RunsWithFewerRows(const Rows& rows, std::span<const size_t> shorter, int fewer) const {
+  if (declared_.fixed_items > 0) return false;
+  const Rows first{rows.feed, rows.positions.first(fewer)};
+  std::vector<Tensor> tensors;
+  for (size_t input = 0; input < inputs().size(); ++input) {
+    const Rows& own = std::ranges::count(shorter, input) > 0 ? first : rows;
+    tensors.push_back(Fill(input, {&own, 1}, static_cast<int>(own.positions.size())));
+  }
+  const absl::StatusOr<Tensor> output = model_->Run(std::move(tensors), declared_.output.port.name, kNever);
+  return output.ok() && ReadScores(declared_.output, *output, static_cast<int>(rows.positions.size())).ok();
 }
 
 // What a run's tensors hold beyond what its requests sent: the context for each item, and `padding` rows.

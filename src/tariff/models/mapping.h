@@ -52,8 +52,12 @@ class Mapping {
   bool TakesAllOf(const Mapping& other) const;
   // Whether the two may share a run.
   bool Joins(const Feed& first, const Feed& second) const;
+  // Whether the input gets only context, which the spec has not said to repeat for each item.
+  bool RepeatsUnstated(const Input& input, std::span<const Column> columns) const;
   // Scores rows whose feeds all join, in as few runs as it can. For any thread.
   absl::Status Score(std::span<const Rows> rows, Time due) const;
+  // Whether all the items get scores although these inputs have rows for only the first few.
+  bool RunsWithFewerRows(const Rows& rows, std::span<const size_t> shorter, int fewer) const;
 
  private:
   Mapping(ScorerSpec spec, std::shared_ptr<Model> model, Declaration declared)

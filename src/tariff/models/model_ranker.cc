@@ -285,7 +285,7 @@ void Score(const Group& group, ServerTurns& turns) {
   };
   const Time began = Now();
   const Time due = std::ranges::max(group.slices, {}, &Slice::due)->due;
-  const absl::Status scored = group.model->mapping.Score(group.rows, due);
+  const absl::Status scored = group.model->Score(group.rows, due);
   std::move(end_turn).Invoke();
   group.model->looks_unrun = 0;
   const bool was_silent = group.model->silent.exchange(absl::IsUnavailable(scored));

@@ -102,7 +102,8 @@ absl::Status Shelf::Start() {
         absl::StrCat(Subject(name, slot.spec), ": ", fault.ok() ? "it is changing" : fault.message());
     const bool misfit = slot.loads.failures >= kTriesOfAMisfit &&
                         (absl::IsInvalidArgument(fault) || absl::IsFailedPrecondition(fault));
-    if (slot.spec.server.empty() ? !fault.ok() : misfit) return {fault.code(), cause};
+    if (slot.spec.server.empty() ? !fault.ok() && !absl::IsUnavailable(fault) : misfit)
+      return {fault.code(), cause};
     missing.Update(absl::UnavailableError(cause));
   }
   return missing;

@@ -61,6 +61,7 @@ absl::Status RunTrials(Checked& checked, int most_items) {
       checked.short_items = items;
       checked.short_took = took;
     }
+    checked.audit->NoteOrder(*scores);
     checked.item_us = Micros(took) / items;
     checked.gave_numbers |= !std::ranges::all_of(*scores, [](Exact score) { return std::isnan(score); });
     if (items == most || (took > kLongRun && items > 1)) return absl::OkStatus();
@@ -80,10 +81,12 @@ absl::StatusOr<Checked> WarmUp(const ScorerSpec& spec, const std::shared_ptr<Mod
   absl::StatusOr<Mapping> mapping = Mapping::Make(spec, model);
   if (!mapping.ok()) return mapping.status();
   Checked checked{*std::move(mapping)};
+  checked.audit = std::make_shared<Audit>(WithItemsSwapped(checked.mapping, model));
   absl::Status passed = CheckAgainstNames(checked.mapping);
   if (passed.ok()) passed = RunTrials(checked, most_items);
   if (passed.ok()) passed = CheckAgainstRuns(checked.mapping, model);
   if (!passed.ok()) return passed;
+  checked.audit->Doubt(UnpairedInputs(checked.mapping));
   if (SurvivesEmptyLists(checked)) checked.mapping.AllowEmptyLists();
   return checked;
 }

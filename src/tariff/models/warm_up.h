@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "tariff/models/audit.h"
 #include "tariff/models/mapping.h"
 
 namespace tariff::models {
@@ -12,7 +13,11 @@ inline constexpr int kTrialGrowth = 8;
 
 // A version that may serve.
 struct Checked {
+  // For requests' rows, as Mapping::Score.
+  absl::Status Score(std::span<const Rows> rows, Time due) const { return audit->Score(mapping, rows, due); }
+
   Mapping mapping;
+  std::shared_ptr<Audit> audit{};
   // Of the longest run.
   double item_us = 0;
   // Some score was a number.

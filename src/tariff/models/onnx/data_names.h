@@ -9,9 +9,22 @@
 
 namespace tariff::models {
 
-// Nothing in an ONNX file ties it to one version of its external data. A copy that pauses between the two
-// files, in either order, would pair one version's graph with the other's weights. So for as long as this
-// process runs, a name of external data stays with the contents and the graph that it was first loaded with.
+// The files of a graph's external data, by their paths from its folder. Each has the SHA-1 that the graph
+// states for it in hex, or nothing.
+using DataFiles = std::map<std::filesystem::path, std::string>;
+
+// Only that checksum ties a graph to one version of its data, and exporters write none. A copy that pauses
+// between the two files, in either order, would pair one version's graph with the other's weights. These two
+// give Unavailable for such a pair, since the copy may yet end.
+
+// For data with a checksum, which has been copied to `copy`.
+absl::Status CheckDigest(const std::filesystem::path& location, const std::filesystem::path& copy,
+                         const std::string& checksum);
+// The other data must have been written when the graph in `file` was, give or take the time of a copy.
+absl::Status CheckWrittenTogether(const std::filesystem::path& file, const DataFiles& data);
+
+// Times cannot tell versions apart that follow each other closely. So for as long as this process runs, a
+// name of external data stays with the contents and the graph that it was first loaded with.
 //
 // That first load may itself have come in the middle of a copy. If a file is then replaced by one that was
 // written nearer in time to its counterpart, the name is in doubt, and neither pairing may serve.

@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <set>
 #include <vector>
 
 #include "absl/cleanup/cleanup.h"
@@ -23,17 +22,20 @@ namespace fs = std::filesystem;
 constexpr size_t kMostModelBytes = INT32_MAX;
 
 // NOLINTNEXTLINE(misc-no-recursion): the parser bounds the depth.
-void AddLocations(const references::Graph& graph, std::set<fs::path>& locations) {
+void AddLocations(const references::Graph& graph, DataFiles& files) {
   const auto add = [&](const references::Tensor& tensor) {
     const auto location = tensor.external_data().find("location");
-    if (location != tensor.external_data().end())
-      locations.insert(fs::path(location->second).lexically_normal());
+    if (location == tensor.external_data().end()) return;
+    std::string& own = files[fs::path(location->second).lexically_normal()];
+    if (const auto checksum = tensor.external_data().find("checksum");
+        checksum != tensor.external_data().end())
+      own = checksum->second;
   };
   for (const references::Tensor& tensor : graph.initializers()) add(tensor);
   for (const references::Node& node : graph.nodes()) {
     for (const references::Attribute& attribute : node.attributes()) {
       add(attribute.tensor());
-      if (attribute.has_graph()) AddLocations(attribute.graph(), locations);
+      if (attribute.has_graph()) AddLocations(attribute.graph(), files);
     }
   }
 }
@@ -81,7 +83,7 @@ class OnnxFile final : public ModelSource {
 
   absl::StatusOr<std::string> Stamp() override {
     std::string stamp = StampOf(file_);
-    for (const fs::path& location : external_) stamp += StampOf(file_.parent_path() / location);
+    for (const auto& [location, checksum] : external_) stamp += StampOf(file_.parent_path() / location);
     return stamp;
   }
 
@@ -91,6 +93,7 @@ class OnnxFile final : public ModelSource {
     if (!bytes.ok()) return bytes.status();
     if (absl::Status read = ReadAndGuard(*bytes); !read.ok()) return read;
     if (external_.empty()) return LoadOnnxBytes(*bytes, classes_);
+    if (absl::Status together = CheckWrittenTogether(file_, external_); !together.ok()) return together;
     DataNames names(file_, *bytes);
     absl::StatusOr<std::unique_ptr<Model>> model = LoadCopy(*bytes, names);
     if (!model.ok()) return model;
@@ -114,7 +117,7 @@ class OnnxFile final : public ModelSource {
       return absl::InvalidArgumentError("it is no ONNX file, or only a part of one");
     classes_ = ClassesOf(model.graph());
     AddLocations(model.graph(), external_);
-    for (const fs::path& location : external_) {
+    for (const auto& [location, checksum] : external_) {
       if (location.empty() || location.is_absolute() || *location.begin() == "..")
         return absl::InvalidArgumentError("its external data lies outside its folder: " + location.string());
     }
@@ -131,13 +134,15 @@ class OnnxFile final : public ModelSource {
       return absl::FailedPreconditionError(
           "cannot make a temporary folder for its external data; set TMPDIR");
     const absl::Cleanup remove = [&] { fs::remove_all(folder, error); };
-    for (const fs::path& location : external_) {
+    for (const auto& [location, checksum] : external_) {
       fs::create_directories((folder / location).parent_path(), error);
       if (!fs::copy_file(file_.parent_path() / location, folder / location, error)) {
         return absl::FailedPreconditionError(absl::StrCat("cannot copy its external data ", location.string(),
                                                           " to ", folder, ": ", error.message()));
       }
-      if (absl::Status same = names.Add(location, folder / location); !same.ok()) return same;
+      absl::Status same = checksum.empty() ? names.Add(location, folder / location)
+                                           : CheckDigest(location, folder / location, checksum);
+      if (!same.ok()) return same;
     }
     const fs::path copy = folder / file_.filename();
     if (absl::Status written = WriteFile(copy, bytes); !written.ok()) return written;
@@ -146,7 +151,7 @@ class OnnxFile final : public ModelSource {
 
   const fs::path file_;
   // Of the version that was last read.
-  std::set<fs::path> external_;
+  DataFiles external_;
   ClassPlaces classes_;
 };
 

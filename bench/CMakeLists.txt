@@ -11,9 +11,10 @@ add_subdirectory(forwarding)
 add_subdirectory(store)
 add_subdirectory(bare_host)
 
-# These count allocations with an operator new of their own, as the sanitizers do.
+# These bring an operator new of their own, as the sanitizers do.
 if(NOT TARIFF_SANITIZE)
   add_subdirectory(gateway_role)
   add_subdirectory(host_role)
   add_subdirectory(scheduler_cost)
+  add_subdirectory(transport)
 endif()

@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+add_executable(transport-cost transport.cc)
+set_target_properties(transport-cost PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bench)
+target_link_libraries(transport-cost PRIVATE CLI11::CLI11 tariff_node PkgConfig::jemalloc)

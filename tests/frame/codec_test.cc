@@ -247,6 +247,18 @@ TEST(Measure, NamesWhatWouldNotParse) {
             "the surface is not UTF-8");
 }
 
+TEST(Measure, FindsABadByteAtAnyPlaceOfAText) {
+  for (size_t size = 1; size <= 33; ++size) {
+    EXPECT_TRUE(Measure(Call{.request = {.surface = std::string(size, 'a')}}).ok()) << size;
+    EXPECT_TRUE(Measure(Call{.request = {.surface = std::string(size, 'a') + "\xC3\xA9"}}).ok()) << size;
+    for (size_t place = 0; place < size; ++place) {
+      std::string text(size, 'a');
+      text[place] = '\x80';
+      EXPECT_FALSE(Measure(Call{.request = {.surface = text}}).ok()) << place << " of " << size;
+    }
+  }
+}
+
 TEST(Parse, NamesWhatIsWrong) {
   Reply reply;
   reply.load.emplace().pace.assign(kMaxScorers, 1);

@@ -84,6 +84,7 @@ class Walk {
       std::string_view bytes(reinterpret_cast<const char*>(list.data()), list.size() * rule.unit);
       pass().template Section<kMost>(rule, bytes);
       if constexpr (!std::is_const_v<Numbers>) {
+        if (list.empty() && bytes.empty()) return;
         list.resize(bytes.size() / rule.unit);
         bytes.copy(reinterpret_cast<char*>(list.data()), bytes.size());
       }
@@ -98,7 +99,7 @@ class Walk {
     bool present = part.has_value();
     pass().Number(present);
     if constexpr (!std::is_const_v<T>) {
-      if (present != part.has_value()) present ? void(part = typename T::value_type()) : part.reset();
+      if (present != part.has_value()) present ? void(part.emplace()) : part.reset();
     }
     if (part) pass().Nested(*part);
   }
@@ -158,43 +159,37 @@ size_t HeadBytes(const auto& part) {
   return size.bytes;
 }
 
-// The first thing that is wrong with a frame. Its text is made only then.
-struct Fault {
-  [[gnu::cold, gnu::noinline]] absl::Status Describe() const {
-    return absl::InvalidArgumentError(most == 0 ? absl::StrCat("the ", rule.name, " ", what)
-                                                : absl::StrCat("the ", rule.name, " has ", count,
-                                                               rule.unit == 1 ? " bytes" : " entries",
-                                                               ", and the limit is ", most));
-  }
-  // Returns whether the section is sound.
-  template <size_t kMost>
-  bool Check(Rule checked, size_t units, std::string_view bytes) {
-    if (units > kMost) return Note({.rule = checked, .count = units, .most = kMost});
-    if (bytes.size() != units * checked.unit)
-      return Note({.rule = checked, .what = "passes the frame's end"});
-    return !checked.is_text || IsUtf8(bytes) || Note({.rule = checked, .what = "is not UTF-8"});
-  }
-  bool Note(const Fault& fault) {
-    if (rule.name == nullptr) *this = fault;
-    return false;
-  }
+// These keep the first thing that is wrong with a frame. They take no pass, whose fields can then stay in
+// registers.
+[[gnu::cold, gnu::noinline]] void Note(absl::Status& fault, const char* name, const char* what) {
+  if (fault.ok()) fault = absl::InvalidArgumentError(absl::StrCat("the ", name, " ", what));
+}
 
-  Rule rule{nullptr};
-  const char* what = "";
-  size_t count = 0;
-  size_t most = 0;
-};
+[[gnu::cold, gnu::noinline]] void NoteExcess(absl::Status& fault, const char* name, size_t unit, size_t count,
+                                             size_t most) {
+  const char* units = unit == 1 ? " bytes" : " entries";
+  Note(fault, name, absl::StrCat("has ", count, units, ", and the limit is ", most).c_str());
+}
+
+void CheckText(absl::Status& fault, Rule rule, std::string_view bytes) {
+  if (rule.is_text && !IsUtf8(bytes)) Note(fault, rule.name, "is not UTF-8");
+}
 
 struct Measurer : Walk<Measurer> {
+  explicit Measurer(absl::Status& first_fault) : fault(first_fault) {}
+
   void Number(const auto& /*value*/) {}
   template <size_t kMost>
   void Section(Rule rule, std::string_view view) {
-    fault.Check<kMost>(rule, view.size() / rule.unit, view);
+    if (view.empty()) return;
+    if (view.size() > kMost * rule.unit)
+      NoteExcess(fault, rule.name, rule.unit, view.size() / rule.unit, kMost);
+    CheckText(fault, rule, view);
     bytes += view.size();
   }
   void Tail(const char* name, const auto& rare) {
     const size_t size = rare ? rare->ByteSizeLong() : 0;
-    if (size > kMaxBytes) fault.Note({.rule = {name}, .count = size, .most = kMaxBytes});
+    if (size > kMaxBytes) NoteExcess(fault, name, 1, size, kMaxBytes);
     bytes += size;
   }
   void Nested(const auto& part) {
@@ -203,7 +198,7 @@ struct Measurer : Walk<Measurer> {
   }
 
   size_t bytes = 0;
-  Fault fault;
+  absl::Status& fault;
 };
 
 struct Writer : Walk<Writer> {
@@ -242,6 +237,8 @@ template <class Message>
 }
 
 struct Reader : Walk<Reader> {
+  Reader(std::string_view body, absl::Status& first_fault) : rest(body), fault(first_fault) {}
+
   template <class T>
   void Number(T& value) {
     typename Wire<T>::Type wire;
@@ -253,19 +250,23 @@ struct Reader : Walk<Reader> {
   void Section(Rule rule, std::string_view& view) {
     Count<kMost> units = 0;
     Number(units);
-    view = rest.substr(0, units * rule.unit);
-    if (!fault.Check<kMost>(rule, units, view)) view = {};
-    rest.remove_prefix(view.size());
+    view = {rest.data(), 0};
+    if (units == 0) return;
+    if (units > kMost) return NoteExcess(fault, rule.name, rule.unit, units, kMost);
+    const size_t size = units * rule.unit;
+    if (size > rest.size()) return Note(fault, rule.name, "passes the frame's end");
+    view = {rest.data(), size};
+    CheckText(fault, rule, view);
+    rest.remove_prefix(size);
   }
   void Tail(const char* name, auto& rare) {
     std::string_view bytes;
     Section<kMaxBytes>({name}, bytes);
-    if ((rare || !bytes.empty()) && !ParseTail(bytes, rare))
-      fault.Note({.rule = {name}, .what = "cannot be parsed"});
+    if ((rare || !bytes.empty()) && !ParseTail(bytes, rare)) Note(fault, name, "cannot be parsed");
   }
   void Nested(auto& part) {
     const size_t head_bytes = HeadBytes(part);
-    if (rest.size() < head_bytes) return void(fault.Note({.rule = {"frame"}, .what = "is cut short"}));
+    if (rest.size() < head_bytes) return Note(fault, "frame", "is cut short");
     const char* const outer = std::exchange(head, rest.data());
     rest.remove_prefix(head_bytes);
     Fields(part, *this);
@@ -274,7 +275,7 @@ struct Reader : Walk<Reader> {
 
   const char* head = nullptr;
   std::string_view rest;
-  Fault fault;
+  absl::Status& fault;
 };
 
 // Shows `visit` each of a frame's views that its bulk does not hold. It may assign to them.
@@ -324,9 +325,10 @@ void ForEachView(auto& frame, Visit visit) {
 
 template <class Frame>
 [[gnu::flatten]] absl::StatusOr<size_t> Measure(const Frame& frame) {
-  Measurer measurer;
+  absl::Status fault;
+  Measurer measurer(fault);
   measurer.Nested(frame);
-  if (measurer.fault.rule.name != nullptr) return measurer.fault.Describe();
+  if (!fault.ok()) return fault;
   return measurer.bytes;
 }
 
@@ -339,16 +341,16 @@ template <class Frame>
 
 template <class Frame>
 [[gnu::flatten]] absl::Status Parse(std::string_view body, Frame& frame) {
-  Reader reader;
-  reader.rest = body;
+  absl::Status fault;
+  Reader reader(body, fault);
   reader.Nested(frame);
-  if (!reader.rest.empty()) reader.fault.Note({.rule = {"frame"}, .what = "has bytes after its last field"});
+  if (!reader.rest.empty()) Note(fault, "frame", "has bytes after its last field");
   if constexpr (requires { frame.outcome; }) {
     const Outcome& outcome = frame.outcome;
     if (outcome.answer.has_value() + outcome.refusal.has_value() + outcome.error.has_value() > 1)
-      reader.fault.Note({.rule = {"frame"}, .what = "has two outcomes"});
+      Note(fault, "frame", "has two outcomes");
   }
-  return reader.fault.rule.name == nullptr ? absl::OkStatus() : reader.fault.Describe();
+  return fault;
 }
 
 template <class Part>

@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "tariff/mesh/one_call.h"
-#include "tariff/policy/callers_deadline.h"
 
 namespace tariff {
 namespace {
@@ -12,8 +11,6 @@ namespace {
 using State = Attempt::State;
 using Need = RetryBudget::Need;
 
-// No rhythm is faster than this deadline's.
-constexpr Duration kShortestDeadline = FromMillis(60);
 // About a millisecond of a host's own thread. Lanes do not show that cost, and a fast host has little to
 // spare.
 constexpr size_t kFewUnread = 32;
@@ -38,21 +35,15 @@ bool IsCopy(const OpenRequest& request) { return !request.attempts.empty() || re
 
 void Dispatcher::SetDeadline(Duration deadline) {
   deadline_ = deadline;
-  rhythm_ = Rhythm::For(deadline);
+  rhythm_ = full_rhythm_ = Rhythm::For(deadline);
+  short_below_ = ShortBelow(deadline);
   blame_.SetDeadline(deadline);
 }
 
-Duration Dispatcher::DeadlineOf(const OpenRequest& request) const {
-  return IsShort(request) ? std::min(std::max(request.timeout, kShortestDeadline), deadline_) : deadline_;
-}
-
-bool Dispatcher::IsShort(const OpenRequest& request) const {
-  return tariff::IsShort(request.timeout, deadline_);
-}
-
 RetryBudget& Dispatcher::BudgetOf(const OpenRequest& request) {
+  if (!IsShort(request)) return budgets_[0];
   const size_t doublings = std::bit_width(static_cast<uint64_t>(Millis(DeadlineOf(request))));
-  return budgets_[IsShort(request) ? std::clamp<size_t>(doublings, 1, budgets_.size() - 1) : 0];
+  return budgets_[std::clamp<size_t>(doublings, 1, budgets_.size() - 1)];
 }
 
 bool Dispatcher::SpendGrace(OpenRequest& request) {
@@ -120,7 +111,8 @@ Time Dispatcher::QuietAt(const OpenRequest& request, const Attempt& attempt, con
   return std::max(QuietAt(attempt, peer, length, pulse), request.stalled_at + peer.round_trip() + pulse);
 }
 
-Time Dispatcher::AskAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const {
+inline Time Dispatcher::AskAt(const OpenRequest& request, const Attempt& attempt,
+                              const Upstream& peer) const {
   const Duration pulse = RhythmOf(request).pulse;
   if (pulse == rhythm_.pulse || peer.silent()) return kNever;
   const auto asked = asked_at_.find(peer.link);
@@ -129,14 +121,16 @@ Time Dispatcher::AskAt(const OpenRequest& request, const Attempt& attempt, const
          pulse;
 }
 
-Time Dispatcher::OverdueAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const {
+[[gnu::always_inline]] inline Time Dispatcher::OverdueAt(const OpenRequest& request, const Attempt& attempt,
+                                                         const Upstream& peer) const {
   const Rhythm rhythm = RhythmOf(request);
   return peer.silent()
              ? attempt.at
              : QuietAt(request, attempt, peer, Timeout(rhythm) - rhythm.patience + rhythm.pulse * 4 / 3);
 }
 
-Time Dispatcher::HedgeAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const {
+[[gnu::always_inline]] inline Time Dispatcher::HedgeAt(const OpenRequest& request, const Attempt& attempt,
+                                                       const Upstream& peer) const {
   const Time last = LastUseful(request);
   const Time overdue = OverdueAt(request, attempt, peer);
   const Duration patience = RhythmOf(request).patience;
@@ -219,7 +213,13 @@ void Dispatcher::Start(Time now, OpenRequest& request) {
   request.started = now;
   // Otherwise the others' queues would make them late in turn.
   if (review_at_ != kNever && hop_.crowded()) Readmit(now);
-  MoveOn(now, request);
+  if (IsCopy(request) || request.casualties() > 0) return MoveOn(now, request);
+  // Nearly every request has no history, so none of the rules for another attempt can hold it back.
+  if (request.due - now < rhythm_.patience) SpendGrace(request);
+  Upstream* peer = hop_.Choose(now, request);
+  if (peer == nullptr) return WaitOrFinish(now, request, /*may_answer=*/false);
+  SendTo(now, request, *peer);
+  if (request.warned) Warn(now, request);
 }
 
 bool Dispatcher::AffordsError(const OpenRequest& request) const {
@@ -236,27 +236,37 @@ bool Dispatcher::Send(Time now, OpenRequest& request) {
       std::cmp_less(spent, kMostAttempts) && request.MayBeSent() && MayRisk(request) && AffordsError(request);
   Upstream* peer = may_go ? hop_.Choose(now, request) : nullptr;
   if (peer == nullptr) return false;
-  if (now >= survey_at_) Survey(now);
+  CountCopy(request, *peer);
+  SendTo(now, request, *peer);
+  return true;
+}
+
+void Dispatcher::CountCopy(OpenRequest& request, const Upstream& peer) {
   if (Attempt* awaited = Awaited(request)) awaited->state = State::kReplaced;
   if (request.erred != LinkId{}) {
     request.resent_from = std::exchange(request.erred, {});
     if (Upstream* erred = Find(request.resent_from)) error_budget_.Spend(erred->account);
   }
   resends_ += request.attempts.empty() ? 0 : 1;
-  ++peer->sent;
-  if (kind_ == Peers::kHosts && IsCopy(request)) {
-    std::deque<uint64_t>& copies = copies_[peer->link];
-    copies.push_back(peer->sent);
-    if (copies.size() > kFewUnread) copies.pop_front();
-  }
-  if (peer->timed == 0) std::tie(peer->timed, peer->timed_at) = std::pair(peer->sent, now);
-  const bool may_bounce = hop_.Send(now, request, *peer);
-  request.attempts.push_back({peer->link, peer->sent, now, may_bounce});
-  Arm(request, request.attempts.back(), *peer);
+  if (kind_ != Peers::kHosts || !IsCopy(request)) return;
+  std::deque<uint64_t>& copies = copies_[peer.link];
+  copies.push_back(peer.sent + 1);
+  if (copies.size() > kFewUnread) copies.pop_front();
+}
+
+void Dispatcher::SendTo(Time now, OpenRequest& request, Upstream& peer) {
+  if (now >= survey_at_) Survey(now);
+  ++peer.sent;
+  if (peer.timed == 0) std::tie(peer.timed, peer.timed_at) = std::pair(peer.sent, now);
+  const bool may_bounce = hop_.Send(now, request, peer);
+  // In place, since copying what was just written would wait for every store that has missed the cache.
+  Attempt& attempt = request.attempts.emplace_back();
+  std::tie(attempt.link, attempt.number, attempt.at, attempt.may_bounce) =
+      std::tie(peer.link, peer.sent, now, may_bounce);
+  Arm(request, attempt, peer);
   if (kind_ == Peers::kHosts) ++request.own_casualties;
   if (kind_ == Peers::kRouters && request.own_casualties + 1 == kMostCasualties) hop_.OnLastTry(now, request);
-  if (now < trouble_at_ + DeadlineOf(request) && !request.avoids) SendTwice(now, request, *peer);
-  return true;
+  if (now < trouble_at_ + DeadlineOf(request) && !request.avoids) SendTwice(now, request, peer);
 }
 
 // Faults come in heaps. A request that has no time to find out whether its peer was spared the last one also
@@ -355,6 +365,10 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
     if (request.warned || pressed) Warn(now, request);
     return;
   }
+  WaitOrFinish(now, request, may_answer);
+}
+
+void Dispatcher::WaitOrFinish(Time now, OpenRequest& request, bool may_answer) {
   if (!may_answer && !(request.waits && MayPass(request.reason) && request.MayBeSent()))
     return Finish(now, request);
   requests_.SetResend(request, now + RhythmOf(request).pulse);
@@ -411,7 +425,8 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   if (!has_way || LeavesLittleTime(now, request) || request.warned) Warn(now, request);
 }
 
-void Dispatcher::OnServedAfterError(Time now, const OpenRequest& request, const Upstream& peer) {
+[[gnu::noinline]] void Dispatcher::OnServedAfterError(Time now, const OpenRequest& request,
+                                                      const Upstream& peer) {
   Upstream* erred = Find(request.resent_from);
   // Where all are busy, a resend that is served only takes another request's place.
   if (erred == nullptr || now < peer.busy_at + kWindow) return;
@@ -434,17 +449,21 @@ OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool pr
   peer.CountAnswer(now);
   if (served) peer.account.errors = 0;
   if (served && request->resent_from != LinkId{}) OnServedAfterError(now, *request, peer);
-  for (Attempt& other : request->attempts) {
-    Upstream* failed = other.failed && other.link != peer.link ? Find(other.link) : nullptr;
+  if (request->attempts.size() > 1) EndOthers(now, *request, *attempt);
+  return request;
+}
+
+[[gnu::noinline]] void Dispatcher::EndOthers(Time now, OpenRequest& request, const Attempt& winner) {
+  for (Attempt& other : request.attempts) {
+    Upstream* failed = other.failed && other.link != winner.link ? Find(other.link) : nullptr;
     if (failed != nullptr) {
       failed->suspect_until = kNever;
       OnFailure(now, *failed);
     }
-    if (&other == attempt || !other.open()) continue;
+    if (&other == &winner || !other.open()) continue;
     other.state = State::kEnded;
-    hop_.Cancel(*request, *Find(other.link));
+    hop_.Cancel(request, *Find(other.link));
   }
-  return request;
 }
 
 void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::Reason reason, Refused how,

@@ -7,9 +7,11 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "tariff/mesh/blame.h"
+#include "tariff/mesh/link_map.h"
 #include "tariff/mesh/request_table.h"
 #include "tariff/mesh/retry_budget.h"
 #include "tariff/mesh/upstream.h"
+#include "tariff/policy/callers_deadline.h"
 
 namespace tariff {
 
@@ -72,9 +74,13 @@ class Dispatcher {
   Duration deadline() const { return deadline_; }
   const Rhythm& rhythm() const { return rhythm_; }
   // The policy's, unless the request is short.
-  Duration DeadlineOf(const OpenRequest& request) const;
-  Rhythm RhythmOf(const OpenRequest& request) const { return Rhythm::For(DeadlineOf(request)); }
-  bool IsShort(const OpenRequest& request) const;
+  Duration DeadlineOf(const OpenRequest& request) const {
+    return IsShort(request) ? std::min(std::max(request.timeout, kShortestDeadline), deadline_) : deadline_;
+  }
+  Rhythm RhythmOf(const OpenRequest& request) const {
+    return IsShort(request) ? Rhythm::For(DeadlineOf(request)) : full_rhythm_;
+  }
+  bool IsShort(const OpenRequest& request) const { return request.timeout < short_below_; }
 
   // The reference holds until Remove, which is for a link that has closed.
   void Add(Upstream& peer);
@@ -135,6 +141,8 @@ class Dispatcher {
  private:
   // Bounces do not count, nor do links that closed before they timed out.
   static constexpr size_t kMostAttempts = 4;
+  // No rhythm is faster than this deadline's.
+  static constexpr Duration kShortestDeadline = FromMillis(60);
 
   Upstream* Find(LinkId link) const;
   void Eject(Time now, Upstream& peer, const Rhythm& by);
@@ -183,6 +191,13 @@ class Dispatcher {
   void SendTwice(Time now, OpenRequest& request, const Upstream& first);
   // False if there is no way.
   bool Send(Time now, OpenRequest& request);
+  void SendTo(Time now, OpenRequest& request, Upstream& peer);
+  // Charges a request's attempt that is not its first, or that follows a copy from above.
+  void CountCopy(OpenRequest& request, const Upstream& peer);
+  // For a request that has no way just now. An earlier attempt `may_answer`.
+  void WaitOrFinish(Time now, OpenRequest& request, bool may_answer);
+  // Cancels the attempts that have lost, and ejects the hosts that failed where this one has not.
+  void EndOthers(Time now, OpenRequest& request, const Attempt& winner);
   // The same, but it may leave the region of a `troubled` router, which is quiet or has warned of silent
   // hosts.
   bool SendOn(Time now, OpenRequest& request, const Upstream* troubled);
@@ -201,7 +216,7 @@ class Dispatcher {
   Peers kind_;
   OpenRequests requests_;
   std::vector<Upstream*> peers_;
-  absl::flat_hash_map<LinkId, Upstream*> by_link_;
+  LinkMap<Upstream*> by_link_;
   // When each peer was last asked for a pulse.
   absl::flat_hash_map<LinkId, Time> asked_at_;
   // The numbers of the last few copies that each host was sent.
@@ -211,6 +226,9 @@ class Dispatcher {
   Blame blame_{kind_ == Peers::kHosts};
   Duration deadline_ = std::chrono::seconds(1);
   Rhythm rhythm_ = Rhythm::For({});
+  // Of requests that are not short. It differs from `rhythm_` only until a deadline is set.
+  Rhythm full_rhythm_ = Rhythm::For(deadline_);
+  Duration short_below_ = ShortBelow(deadline_);
   // Beyond the round trip, the 95th percentiles of the time to a first answer, and to word of a request.
   Lateness usual_;
   Lateness usual_silence_;

@@ -27,7 +27,6 @@ constexpr int kDetourPart = 16;
 constexpr int kStandingTrips = 3;
 constexpr Duration kCalm = std::chrono::seconds(2);
 constexpr float kLagMemoryMs = 500;
-constexpr Duration kLagStep = FromMillis(100);
 // A router that others avoid has only beats to go by, and a few of those may all be prompt by chance.
 constexpr float kLeastSamples = 12;
 
@@ -38,17 +37,14 @@ void RoundTrip::Add(Duration sample) {
   least_ = *std::min_element(samples_.begin(), samples_.begin() + std::min(count_, samples_.size()));
 }
 
-void Lag::Add(Time now, Duration sample) {
-  least_ms_ = count_ == 0 ? Millis(sample) : std::min(least_ms_, Millis(sample));
-  sum_ms_ += Millis(sample);
-  count_ += 1;
-  if (now < since_ + kLagStep) return;
+void Lag::Step(Time now) {
   const float by_time = 1 - std::exp(-Millis(now - std::exchange(since_, now)) / kLagMemoryMs);
   steps_ms_[steps_++ % steps_ms_.size()] = sum_ms_ / count_;
   std::array sorted = steps_ms_;
   std::ranges::sort(sorted);
   mean_ms_ += std::min(by_time, count_ / (count_ + kLeastSamples)) * (sorted[sorted.size() / 2] - mean_ms_);
-  standing_ms_ = std::min(least_ms_, std::exchange(least_before_ms_, least_ms_));
+  const float standing_ms = std::min(least_ms_, std::exchange(least_before_ms_, least_ms_));
+  lag_ = FromMillis(std::max(mean_ms_, standing_ms));
   sum_ms_ = count_ = 0;
 }
 

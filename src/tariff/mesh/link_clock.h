@@ -42,12 +42,21 @@ class Lateness {
 // moments count no more than quiet ones, since a router that lags is soon made quiet.
 class Lag {
  public:
-  void Add(Time now, Duration sample);
-  Duration get() const { return FromMillis(std::max(mean_ms_, standing_ms_)); }
+  void Add(Time now, Duration sample) {
+    least_ms_ = count_ == 0 ? Millis(sample) : std::min(least_ms_, Millis(sample));
+    sum_ms_ += Millis(sample);
+    count_ += 1;
+    if (now >= since_ + kStep) Step(now);
+  }
+  Duration get() const { return lag_; }
 
  private:
+  static constexpr Duration kStep = FromMillis(100);
+
+  void Step(Time now);
+
+  Duration lag_{};
   float mean_ms_ = 0;
-  float standing_ms_ = 0;
   // The samples since the mean last moved.
   Time since_ = kLongAgo;
   float sum_ms_ = 0;

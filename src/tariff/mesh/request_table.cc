@@ -11,41 +11,58 @@ OpenRequests::Page::Page() {
   for (auto& of_timer : times) of_timer.fill(kNever);
 }
 
+[[gnu::noinline]] void OpenRequests::AddPage() {
+  const uint64_t end = first_page_ + page_count_;
+  if (page_count_ == ring_.size()) {
+    decltype(ring_) larger(2 * ring_.size());
+    for (uint64_t number = first_page_; number < end; ++number)
+      larger[number % larger.size()] = std::move(ring_[number & ring_mask_]);
+    ring_ = std::move(larger);
+    ring_mask_ = ring_.size() - 1;
+  }
+  ring_[end & ring_mask_] = std::make_unique<Page>();
+  ++page_count_;
+}
+
+[[gnu::noinline]] void OpenRequests::DropPage(uint64_t number) {
+  ring_[number & ring_mask_].reset();
+  for (; page_count_ > 0 && !ring_[first_page_ & ring_mask_]; ++first_page_) --page_count_;
+}
+
 OpenRequest& OpenRequests::Add(std::unique_ptr<OpenRequest> request, Time due) {
   const uint64_t id = request->id = ++last_id_;
-  if (id / kPageSize == first_page_ + pages_.size()) pages_.push_back(std::make_unique<Page>());
-  Page& page = *pages_.back();
+  if (id / kPageSize == first_page_ + page_count_) AddPage();
+  Page& page = *ring_[id / kPageSize & ring_mask_];
   OpenRequest& added = *(page.requests[id % kPageSize] = std::move(request));
   ++page.open;
   ++size_;
-  SetDue(added, due);
+  Set(kDue, page, id, added.due = due);
   return added;
 }
 
 std::unique_ptr<OpenRequest> OpenRequests::Close(uint64_t id) {
-  for (const Timer timer : {kDue, kResend}) Set(timer, id, kNever);
-  std::unique_ptr<Page>& page = pages_[id / kPageSize - first_page_];
-  std::unique_ptr<OpenRequest> closed = std::move(page->requests[id % kPageSize]);
+  Page& page = *ring_[id / kPageSize & ring_mask_];
+  Set(kDue, page, id, kNever);
+  Set(kResend, page, id, kNever);
+  std::unique_ptr<OpenRequest> closed = std::move(page.requests[id % kPageSize]);
   --size_;
-  if (--page->open == 0 && id / kPageSize < (last_id_ + 1) / kPageSize) {
-    page.reset();
-    for (; !pages_.empty() && !pages_.front(); ++first_page_) pages_.pop_front();
-  }
+  if (--page.open == 0 && id / kPageSize < (last_id_ + 1) / kPageSize) DropPage(id / kPageSize);
   return closed;
 }
 
 void OpenRequests::Prefetch(std::span<const uint64_t> ids, size_t request_bytes) const {
   for (const uint64_t id : ids) {
-    const OpenRequest* request = Find(id);
-    if (request == nullptr) continue;
-    tariff::Prefetch(request, request_bytes);
-    for (const auto& times : PageAt(id / kPageSize)->times) __builtin_prefetch(&times[id % kPageSize]);
+    const Page* page = PageAt(id / kPageSize);
+    if (page == nullptr) continue;
+    tariff::Prefetch(page->requests[id % kPageSize].get(), request_bytes);
+    for (const auto& times : page->times) __builtin_prefetch(&times[id % kPageSize]);
   }
 }
 
 void OpenRequests::ForEach(absl::FunctionRef<void(OpenRequest&)> visit) const {
-  for (const auto& page : pages_) {
-    for (size_t place = 0; page && place < kPageSize; ++place) {
+  for (uint64_t number = first_page_; number < first_page_ + page_count_; ++number) {
+    const Page* page = PageAt(number);
+    for (size_t place = 0; page != nullptr && place < kPageSize; ++place) {
       if (page->requests[place]) visit(*page->requests[place]);
     }
   }
@@ -60,13 +77,9 @@ std::vector<uint64_t> OpenRequests::On(LinkId link) const {
   return ids;
 }
 
-void OpenRequests::Set(Timer timer, uint64_t id, Time at) {
-  Page* page = PageAt(id / kPageSize);
-  if (page == nullptr || !page->requests[id % kPageSize]) return;
-  page->times[timer][id % kPageSize] = at;
-  Queue& queue = queues_[timer];
-  if (queue.first && (id == queue.first->id || (at <= queue.first->at && at != kNever))) queue.first.reset();
-  if (at < page->bounds[timer]) queue.pages.emplace(page->bounds[timer] = at, id / kPageSize);
+void OpenRequests::Requeue(Timer timer, Page& page, uint64_t number, Time bound) const {
+  page.bounds[timer] = bound;
+  if (bound != kNever) queues_[timer].pages.emplace(bound, number);
 }
 
 OpenRequests::Alarm OpenRequests::Search(Timer timer) const {
@@ -78,11 +91,13 @@ OpenRequests::Alarm OpenRequests::Search(Timer timer) const {
       continue;
     }
     const auto& times = page->times[timer];
-    const auto* const least = std::ranges::min_element(times);
-    if (*least == bound) return {bound, number * kPageSize + (least - times.begin())};
+    Time least = kNever;
+#pragma GCC unroll 8
+    for (const Time time : times) least = std::min(least, time);
+    if (least == bound)
+      return {bound, number * kPageSize + (std::ranges::find(times, least) - times.begin())};
     queue.pop();
-    page->bounds[timer] = *least;
-    if (*least != kNever) queue.emplace(*least, number);
+    Requeue(timer, *page, number, least);
   }
   return {};
 }

@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <queue>
@@ -76,20 +75,34 @@ class OpenRequests {
   };
 
   Page* PageAt(uint64_t number) const {
-    return number - first_page_ < pages_.size() ? pages_[number - first_page_].get() : nullptr;
+    return number - first_page_ < page_count_ ? ring_[number & ring_mask_].get() : nullptr;
   }
+  void AddPage();
+  void DropPage(uint64_t number);
   OpenRequest& Add(std::unique_ptr<OpenRequest> request, Time due);
-  void Set(Timer timer, uint64_t id, Time at);
+  void Set(Timer timer, uint64_t id, Time at) {
+    Page* page = PageAt(id / kPageSize);
+    if (page != nullptr && page->requests[id % kPageSize]) Set(timer, *page, id, at);
+  }
+  void Set(Timer timer, Page& page, uint64_t id, Time at) {
+    page.times[timer][id % kPageSize] = at;
+    std::optional<Alarm>& first = queues_[timer].first;
+    if (first && (id == first->id || (at != kNever && at <= first->at))) first.reset();
+    if (at != kNever && at < page.bounds[timer]) Requeue(timer, page, id / kPageSize, at);
+  }
+  void Requeue(Timer timer, Page& page, uint64_t number, Time bound) const;
   const Alarm& First(Timer timer) const {
     std::optional<Alarm>& first = queues_[timer].first;
     return first ? *first : first.emplace(Search(timer));
   }
   Alarm Search(Timer timer) const;
 
-  // A page is null once all its ids have been opened and closed.
-  std::deque<std::unique_ptr<Page>> pages_;
-  mutable std::array<Queue, kTimers> queues_;
+  // Pages by their numbers, modulo a power of two. One is null once all its ids have been opened and closed.
+  std::vector<std::unique_ptr<Page>> ring_ = decltype(ring_)(1);
+  uint64_t ring_mask_ = 0;
   uint64_t first_page_ = 0;
+  uint64_t page_count_ = 0;
+  mutable std::array<Queue, kTimers> queues_;
   uint64_t last_id_ = 0;
   size_t size_ = 0;
 };

@@ -4,8 +4,9 @@
 
 namespace tariff {
 
+constexpr Duration ShortBelow(Duration deadline) { return deadline * 3 / 4; }
 // Whether a caller's timeout is clearly less than the policy's deadline.
-constexpr bool IsShort(Duration timeout, Duration deadline) { return timeout < deadline * 3 / 4; }
+constexpr bool IsShort(Duration timeout, Duration deadline) { return timeout < ShortBelow(deadline); }
 
 // The deadline that a region's gateways go by for requests that reach them with `time_left`, as far as a plan
 // can tell. It is the policy's if the way from another region may have taken the rest.

@@ -10,7 +10,7 @@
 namespace tariff {
 namespace {
 
-// A new piece has room for as much as already waits, up to this. So little is unused.
+// A new piece has room for as much as already waits, or as waited last time, up to this. So little is unused.
 constexpr size_t kPieceBytes = 8 << 10;
 
 // A string may have megabytes to spare, in pages that an earlier use has touched and that nobody counts.
@@ -39,12 +39,10 @@ ByteQueue::Piece& ByteQueue::AddPiece(size_t capacity) {
   return *piece;
 }
 
-std::span<char> ByteQueue::Extend(size_t bytes) {
-  if (bytes == 0) return {};
-  if (last_ == nullptr || last_->capacity - last_->end < bytes)
-    AddPiece(bytes > kPieceBytes / 4 ? bytes : std::clamp(size_, bytes, kPieceBytes));
-  size_ += bytes;
-  return {last_->bytes() + std::exchange(last_->end, last_->end + bytes), bytes};
+void ByteQueue::MakeRoom(size_t bytes) {
+  AddPiece(bytes > kPieceBytes / 4
+               ? bytes
+               : std::clamp(std::max(size_, std::exchange(last_burst_, 0)), bytes, kPieceBytes));
 }
 
 size_t ByteQueue::Peek(std::span<iovec> pieces) const {
@@ -67,6 +65,7 @@ void ByteQueue::Drop(size_t bytes) {
 }
 
 size_t ByteQueue::Take(std::span<char> into) {
+  last_burst_ = std::max(last_burst_, size_);
   size_t taken = 0;
   while (taken < into.size() && !empty()) {
     const size_t copied = std::min(into.size() - taken, first_->end - first_->begin);
@@ -81,6 +80,7 @@ void ByteQueue::Swap(ByteQueue& other) {
   std::swap(first_, other.first_);
   std::swap(last_, other.last_);
   std::swap(size_, other.size_);
+  std::swap(last_burst_, other.last_burst_);
 }
 
 }  // namespace tariff

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 namespace tariff {
 
@@ -25,7 +26,13 @@ class ByteQueue {
   // The same without a copy.
   void Adopt(std::shared_ptr<const std::string> bytes);
   // Adds this many bytes in one piece, for the caller to fill in.
-  std::span<char> Extend(size_t bytes);
+  std::span<char> Extend(size_t bytes) {
+    if (bytes == 0) return {};
+    if (last_ == nullptr || last_->capacity - last_->end < bytes) MakeRoom(bytes);
+    size_ += bytes;
+    // An adopted piece is always full.
+    return {reinterpret_cast<char*>(last_ + 1) + std::exchange(last_->end, last_->end + bytes), bytes};
+  }
   // Points `pieces` at the first bytes, and returns how many of them it used.
   size_t Peek(std::span<iovec> pieces) const;
   void Drop(size_t bytes);
@@ -51,12 +58,15 @@ class ByteQueue {
   };
 
   Piece& AddPiece(size_t capacity);
+  void MakeRoom(size_t bytes);
   void Swap(ByteQueue& other);
 
   // It owns them all.
   Piece* first_ = nullptr;
   Piece* last_ = nullptr;
   size_t size_ = 0;
+  // The most that Take has found waiting since a piece was last added.
+  size_t last_burst_ = 0;
 };
 
 }  // namespace tariff

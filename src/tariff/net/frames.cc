@@ -27,13 +27,22 @@ std::string_view Cut(std::string_view& bytes, size_t count) {
   return first;
 }
 
-}  // namespace
-
-void WriteFrameHeader(char* out, uint8_t type, size_t body_size) {
-  out[0] = static_cast<char>(type);
-  const uint32_t length = htobe32(static_cast<uint32_t>(body_size));
-  std::memcpy(out + 1, &length, sizeof length);
+// Delivers and removes the whole frames that `bytes` begins with. False if `on_frame` says to stop.
+[[gnu::noinline]] bool FeedWhole(std::string_view& bytes, size_t max_body, OnFrame on_frame,
+                                 Deframer::LookAhead look_ahead) {
+  std::string_view rest = bytes;
+  for (size_t seen = 0; HasWholeFrame(rest); --seen) {
+    const size_t size = BodySize(rest);
+    if (size > max_body) break;
+    if (seen == 0) seen = look_ahead(rest);
+    if (!on_frame(rest[0], {rest.data() + kFrameHeaderBytes, size})) return false;
+    rest.remove_prefix(kFrameHeaderBytes + size);
+  }
+  bytes = rest;
+  return true;
 }
+
+}  // namespace
 
 void AppendFrameHeader(std::string& out, uint8_t type, size_t body_size) {
   std::array<char, kFrameHeaderBytes> header;
@@ -65,15 +74,8 @@ void ForEachWholeFrame(std::string_view bytes, OnFrame on_frame) {
 }
 
 absl::Status Deframer::Feed(std::string_view bytes, OnFrame on_frame, LookAhead look_ahead) {
-  size_t seen = 0;
   for (bool go_on = true; go_on && (!bytes.empty() || !header_.empty());) {
-    if (header_.empty() && HasWholeFrame(bytes) && BodySize(bytes) <= max_body_) {
-      if (seen == 0) seen = look_ahead(bytes);
-      --seen;
-      const std::string_view header = Cut(bytes, kFrameHeaderBytes);
-      go_on = on_frame(header[0], Cut(bytes, BodySize(header)));
-      continue;
-    }
+    if (header_.empty() && !FeedWhole(bytes, max_body_, on_frame, look_ahead)) break;
     header_.append(Cut(bytes, kFrameHeaderBytes - header_.size()));
     if (header_.size() < kFrameHeaderBytes) break;
     const size_t size = BodySize(header_);

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <endian.h>
 #include <google/protobuf/message_lite.h>
 
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <string>
 #include <string_view>
@@ -21,7 +23,11 @@ void AppendFrame(std::string& out, uint8_t type, const google::protobuf::Message
 void WriteFrame(std::span<char> out, uint8_t type, const google::protobuf::MessageLite& body);
 // For a body that the caller appends itself.
 void AppendFrameHeader(std::string& out, uint8_t type, size_t body_size);
-void WriteFrameHeader(char* out, uint8_t type, size_t body_size);
+inline void WriteFrameHeader(char* out, uint8_t type, size_t body_size) {
+  out[0] = static_cast<char>(type);
+  const uint32_t length = htobe32(static_cast<uint32_t>(body_size));
+  std::memcpy(out + 1, &length, sizeof length);
+}
 
 // Returns whether to go on.
 using OnFrame = absl::FunctionRef<bool(uint8_t type, std::string_view body)>;

@@ -189,6 +189,14 @@ struct GrpcConnection::Callbacks {
   }
 };
 
+void GrpcCall::Queue(auto append) {
+  if (connection_ == nullptr || finished_) return;
+  const bool pushed = responding_ && !output_.empty();
+  append();
+  connection_->Account(*this);
+  pushed ? connection_->FlushSoon() : connection_->Push(*this);
+}
+
 void GrpcCall::Write(const google::protobuf::MessageLite& message) {
   Queue([&] {
     WriteFrame(output_.Extend(kFrameHeaderBytes + message.ByteSizeLong()), kUncompressed, message);
@@ -204,20 +212,14 @@ void GrpcCall::Write(std::string_view head, std::shared_ptr<const std::string> t
   });
 }
 
-void GrpcCall::Write(size_t size, absl::FunctionRef<void(std::span<char>)> fill) {
+char* GrpcCall::Extend(size_t size) {
+  char* body = nullptr;
   Queue([&] {
-    const std::span<char> room = output_.Extend(kFrameHeaderBytes + size);
-    WriteFrameHeader(room.data(), kUncompressed, size);
-    fill(room.subspan(kFrameHeaderBytes));
+    char* header = output_.Extend(kFrameHeaderBytes + size).data();
+    WriteFrameHeader(header, kUncompressed, size);
+    body = header + kFrameHeaderBytes;
   });
-}
-
-void GrpcCall::Queue(absl::FunctionRef<void()> append) {
-  if (connection_ == nullptr || finished_) return;
-  const bool pushed = responding_ && !output_.empty();
-  append();
-  connection_->Account(*this);
-  pushed ? connection_->FlushSoon() : connection_->Push(*this);
+  return body;
 }
 
 void GrpcCall::Finish(absl::Status status) {
@@ -353,6 +355,7 @@ void GrpcConnection::OnFlush(Time now) {
   if (nghttp2_session_want_read(session_) == 0 && nghttp2_session_want_write(session_) == 0)
     stream_->Finish();
   Report();
+  flush_due_ = false;
 }
 
 void GrpcConnection::Shed(Time now) {
@@ -530,7 +533,9 @@ void GrpcConnection::Report() {
 }
 
 void GrpcConnection::FlushSoon() {
-  if (ready_ && stream_) stream_->Output();
+  if (flush_due_ || !ready_ || !stream_) return;
+  flush_due_ = true;
+  stream_->Output();
 }
 
 GrpcCall* GrpcConnection::Find(int32_t id) const {

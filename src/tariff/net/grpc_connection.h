@@ -38,8 +38,8 @@ class GrpcCall {
   void Write(const google::protobuf::MessageLite& message);
   // One message, already serialized. Its `tail` is not copied.
   void Write(std::string_view head, std::shared_ptr<const std::string> tail);
-  // One message of this size, which `fill` writes in place.
-  void Write(size_t size, absl::FunctionRef<void(std::span<char>)> fill);
+  // Adds one message of this size, which is to be written in place at once. Null if the call has ended.
+  char* Extend(size_t size);
   // Follows what was written. A server ends the call with `status`; a client only stops sending.
   void Finish(absl::Status status = absl::OkStatus());
   void Cancel();
@@ -90,7 +90,7 @@ class GrpcCall {
  private:
   friend class GrpcConnection;
 
-  void Queue(absl::FunctionRef<void()> append);
+  void Queue(auto append);
 
   GrpcConnection* connection_ = nullptr;
   int32_t id_ = 0;
@@ -203,6 +203,8 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
   size_t reported_backlog_ = 0;
   bool ready_ = false;
   bool heard_ = false;
+  // OnFlush is sure to be called.
+  bool flush_due_ = false;
 };
 
 }  // namespace tariff

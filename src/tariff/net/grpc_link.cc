@@ -39,10 +39,10 @@ template <class Frame>
 bool WriteFixed(GrpcCall& call, const Frame& frame) {
   const absl::StatusOr<size_t> size = frame::Measure(frame);
   if (!size.ok()) return false;
-  call.Write(1 + *size, [&](std::span<char> room) {
+  if (char* room = call.Extend(1 + *size)) {
     room[0] = kFrameMark;
-    frame::Write(frame, room.subspan(1));
-  });
+    frame::Write(frame, {room + 1, *size});
+  }
   return true;
 }
 

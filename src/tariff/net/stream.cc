@@ -155,26 +155,26 @@ class TcpStream final : public Stream {
     if (events == EPOLLOUT && undelivered_.empty()) return;
     if (input_ended_ && undelivered_.empty()) return End("");
     const std::weak_ptr alive = alive_;
-    read_until_ = Now() + loop_.quantum();
+    const Time start = Now();
+    read_until_ = start + loop_.quantum();
     slice_ = 0;
     const bool resumed = !undelivered_.empty();
     if (resumed) Deliver(loop_.Tick(), std::exchange(undelivered_, {}), alive);
     if (!alive.expired() && resumed && input_ended_) return EndInput();
-    if (!alive.expired() && (!resumed || Now() < read_until_)) Read(alive);
+    if (!alive.expired() && (!resumed || Now() < read_until_)) Read(resumed ? Now() : start, alive);
     if (alive.expired() || !options_.caller || !ready_) return;
     if (!gone) socket_->SetRank(Now() >= read_until_ ? Rank::kHeavy : Rank::kLight);
     Await();
   }
 
-  void Read(const std::weak_ptr<bool>& alive) {
+  void Read(Time start, const std::weak_ptr<bool>& alive) {
     std::array<char, kReadBytes> buffer;  // left uninitialised, as it is written before it is read
     if (options_.caller && emptied_at_ && !marks_.OnEmpty(tls_ && tls_->mid_record())) emptied_at_.reset();
     if (options_.caller && !emptied_at_) marks_.Mark(Now(), socket_->number());
-    for (size_t most = kFirstReadBytes; !alive.expired();) {
-      const Time start = Now();
+    for (size_t most = kFirstReadBytes; !alive.expired(); start = Now()) {
       if (options_.caller) {
         if (emptied_at_) empty_at_ = std::max(*emptied_at_, socket_->ready_since());
-        emptied_at_ = Now();
+        emptied_at_ = start;
       }
       const ssize_t size = recv(socket_->number(), buffer.data(), most, 0);
       if (size == static_cast<ssize_t>(most)) emptied_at_.reset();
@@ -200,7 +200,7 @@ class TcpStream final : public Stream {
   void Deliver(Time now, std::string_view bytes, const std::weak_ptr<bool>& alive) {
     if (!options_.caller) return handler_->OnBytes(now, bytes);
     while (!bytes.empty() && undelivered_.empty()) {
-      const Duration left = read_until_ - Now();
+      const Duration left = slice_ > 0 ? read_until_ - Now() : Duration::zero();
       if (slice_ > 0 && left <= Duration::zero()) break;
       slice_ = std::clamp(left > loop_.quantum() * 3 / 4 ? 2 * slice_ : slice_, kFirstSliceBytes, kReadBytes);
       const std::string_view slice = bytes.substr(0, slice_);

@@ -7,6 +7,12 @@ namespace tariff {
 
 void Link::SendFrame(frame::AnyConst frame) { SendOwned(frame::ToMessage(frame)); }
 
+[[gnu::noinline]] Link* Switchboard::LookUp(LinkId id) const {
+  const auto entry = links_.find(id);
+  if (entry == links_.end()) return nullptr;
+  return (FoundFor(id) = {id, entry->second.get()}).link;
+}
+
 Switchboard::~Switchboard() { Detach(); }
 
 void Switchboard::Attach(Role& role) {
@@ -40,29 +46,29 @@ void Switchboard::SendCopy(LinkId link, const wire::Message& message) {
 
 void Switchboard::SendFrame(LinkId link, frame::AnyConst frame) {
   loop_.turns().CountSent(frame);
-  if (const auto found = links_.find(link); found != links_.end()) found->second->SendFrame(frame);
+  if (Link* found = Find(link)) found->SendFrame(frame);
 }
 
 bool Switchboard::BackedUp(LinkId link) const {
   // What the fastest link carries in a pulse, which is how often a waiting request asks again.
   constexpr size_t kBackedUpBytes = 8 << 20;
-  const auto found = links_.find(link);
-  return found != links_.end() && found->second->Unsent() >= kBackedUpBytes;
+  const Link* found = Find(link);
+  return found != nullptr && found->Unsent() >= kBackedUpBytes;
 }
 
 bool Switchboard::Writing(LinkId link) const {
-  const auto found = links_.find(link);
-  return found != links_.end() && found->second->Unsent() > 0;
+  const Link* found = Find(link);
+  return found != nullptr && found->Unsent() > 0;
 }
 
 std::optional<Charge> Switchboard::ChargeFor(LinkId link, size_t bytes) {
-  const auto found = links_.find(link);
-  return found != links_.end() ? found->second->ChargeFor(bytes) : std::nullopt;
+  Link* found = Find(link);
+  return found != nullptr ? found->ChargeFor(bytes) : std::nullopt;
 }
 
 float Switchboard::Loss(LinkId link) const {
-  const auto found = links_.find(link);
-  return found != links_.end() ? found->second->Loss() : 0;
+  const Link* found = Find(link);
+  return found != nullptr ? found->Loss() : 0;
 }
 
 void Switchboard::Prepare(std::span<const LinkId> links) const {
@@ -92,6 +98,7 @@ void Switchboard::Refuse(LinkId link, const std::string& why) {
 }
 
 Link* Switchboard::Remove(LinkId id) {
+  FoundFor(id) = {};
   auto node = links_.extract(id);
   if (!node) return nullptr;
   auto removed = removed_.lock();

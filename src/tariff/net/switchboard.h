@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <string>
@@ -65,7 +66,10 @@ class Switchboard final : public Network {
   // Forgets a link without telling anyone. It lives until the end of the turn. Null if it was gone.
   Link* Remove(LinkId id);
   // The same for one that has another owner for as long as it is in use.
-  void Forget(LinkId id) { links_.erase(id); }
+  void Forget(LinkId id) {
+    FoundFor(id) = {};
+    links_.erase(id);
+  }
   void Deliver(Time now, LinkId link, wire::Message&& message);
   void Deliver(Time now, LinkId link, frame::Any frame) {
     loop_.turns().CountMessage();
@@ -82,6 +86,15 @@ class Switchboard final : public Network {
   const std::shared_ptr<LinkMemory>& link_memory() const { return link_memory_; }
 
  private:
+  struct Found {
+    LinkId id{};
+    Link* link = nullptr;
+  };
+
+  Found& FoundFor(LinkId id) const { return found_[static_cast<size_t>(id) % found_.size()]; }
+  Link* Find(LinkId id) const { return FoundFor(id).id == id ? FoundFor(id).link : LookUp(id); }
+  Link* LookUp(LinkId id) const;
+
   Loop& loop_;
   Dialler dialler_;
   std::unique_ptr<Notary> notary_;
@@ -91,6 +104,8 @@ class Switchboard final : public Network {
   Role* role_ = nullptr;
   uint64_t last_id_ = 0;
   LinkMap<std::shared_ptr<Link>> links_;
+  // A cache of those, since each request asks for its links several times.
+  mutable std::array<Found, 64> found_{};
   // Those removed in this turn. A deferred task owns them.
   std::weak_ptr<std::vector<std::shared_ptr<Link>>> removed_;
 };

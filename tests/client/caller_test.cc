@@ -66,6 +66,45 @@ TEST_F(Stalls, AreForgotten) {
   EXPECT_GT(Latency(0ms), 175ms);
 }
 
+// Keeps the calls that it is sent.
+class KeepingNetwork final : public Network {
+ public:
+  LinkId Dial(const std::string& /*address*/) override { return LinkId{1}; }
+  void Send(LinkId /*link*/, wire::Message&& message) override {
+    if (!message.call().ping()) calls.push_back(message.call());
+  }
+  void SendState(LinkId /*link*/, const SnapshotPtr& /*snapshot*/) override {}
+  void Close(LinkId /*link*/) override {}
+
+  std::vector<v1::RankRequest> calls;
+};
+
+TEST(Request, MayBeChangedWhileItsEarlierContentsWaitToBeSent) {
+  KeepingNetwork network;
+  const auto caller = MakeCaller({.gateways = {{"127.0.0.1:1"}}, .seed = 1}, network);
+  const Time now{1s};
+  caller->Start(now);
+  caller->OnWake(now);
+  const std::vector<std::string> payloads = {"short", std::string(500, 'm'), std::string(100'000, 'l')};
+  v1::RankRequest request;
+  for (const std::string& payload : payloads) {
+    request.set_payload(payload);
+    caller->Rank(now, request, now + 1s, [](Time, v1::RankResponse&&) {});
+    EXPECT_EQ(request.payload(), payload);
+    request.set_payload(std::string(payload.size(), '!'));
+  }
+  caller->OnOpen(now, LinkId{1}, {});
+  wire::Message pulse;
+  pulse.mutable_response()->set_tag(uint64_t{1} << 63 | static_cast<uint64_t>(Stamp(now)));
+  pulse.mutable_response()->mutable_pulse()->set_serving(true);
+  pulse.mutable_response()->mutable_pulse()->set_deadline_us(1'000'000);
+  caller->OnMessage(now, LinkId{1}, std::move(pulse));
+  caller->OnWake(now + 100ms);
+  ASSERT_EQ(network.calls.size(), payloads.size());
+  for (size_t call = 0; call < payloads.size(); ++call)
+    EXPECT_EQ(network.calls[call].payload(), payloads[call]);
+}
+
 TEST(Deadline, OfThePolicyOutlastsAGatewayThatHasNone) {
   VanishingNetwork network;
   const auto caller = MakeCaller({.gateways = {{"127.0.0.1:1"}}, .seed = 1}, network);

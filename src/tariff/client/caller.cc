@@ -14,6 +14,7 @@
 #include "tariff/mesh/dialer.h"
 #include "tariff/mesh/dispatcher.h"
 #include "tariff/mesh/far_links.h"
+#include "tariff/mesh/prefetch.h"
 #include "tariff/mesh/value_ranks.h"
 
 namespace tariff {
@@ -29,22 +30,43 @@ constexpr size_t kLargeBytes = 1 << 10;
 
 using Gateway = Gateways::Gateway;
 
+const frame::Outcome kNoOutcome;
+
+// What to say if nothing better comes in time.
+struct Fallback : Pooled {
+  frame::Kept<frame::Outcome> outcome;
+  Duration product_deadline{};
+  Charge memory;
+};
+
+// A report of outcomes travels as a message, in place of the call, and is answered by one.
+struct Report {
+  wire::Message message;
+  std::unique_ptr<v1::Reported> reported;
+};
+
 struct Request : OpenRequest {
-  void Hold(frame::Response& response) {
-    held.Keep(std::move(response.outcome));
-    product_deadline = response.product_deadline;
+  static constexpr size_t kKeptBytes = 96;
+
+  const frame::Outcome& held() const { return fallback ? fallback->outcome : kNoOutcome; }
+  Fallback& MakeFallback() {
+    if (!fallback) fallback = std::make_unique_for_overwrite<Fallback>();
+    return *fallback;
   }
+  void Hold(frame::Response& response) {
+    MakeFallback().outcome.Keep(std::move(response.outcome));
+    fallback->product_deadline = response.product_deadline;
+  }
+  bool reported() const { return report && report->reported; }
 
   Time deadline;
   Caller::Done done;
   // The user's own.
   uint64_t tag = 0;
-  Duration product_deadline{};
-  // A report of outcomes travels as a message, in place of the call, and is answered by one.
-  std::unique_ptr<wire::Message> report;
-  std::unique_ptr<v1::Reported> reported;
+  // Most requests have neither.
+  std::unique_ptr<Fallback> fallback;
+  std::unique_ptr<Report> report;
   Caller::Charger charger;
-  Charge held_memory;
   // Of its value, from 0 to 1, once a gateway that sheds has been considered: among all, and among its kind.
   std::optional<float> rank;
   std::optional<float> rank_in_kind;
@@ -55,22 +77,27 @@ struct Request : OpenRequest {
   // How many copies were sent before that, and whether a gateway has refused one of them.
   size_t countable_copies = 0;
   bool counted = false;
-  // What to say if nothing better comes in time.
-  frame::Kept<frame::Outcome> held;
-  frame::Kept<frame::Call, 96> call;
+  frame::Kept<frame::Call, kKeptBytes> call;
 };
 
-void Pack(v1::RankRequest& request, uint64_t key, Request& open) {
+frame::Call ToCall(const v1::RankRequest& request, std::string& scratch) {
+  return frame::CallOf(request, scratch);
+}
+frame::Call ToCall(v1::RankRequest& request, std::string& scratch) {
+  return frame::TakeCall(request, scratch);
+}
+
+void Pack(auto& request, uint64_t key, Request& open) {
   std::string scratch;
   frame::Call& call = open.call;
-  call = frame::TakeCall(request, scratch);
+  call = ToCall(request, scratch);
   call.attempt.id = open.id;
   call.attempt.key = key;
   call.provisional = call.stamped = call.timed = true;
   open.call.Own();
   if (!request.has_report()) return;
-  open.report = std::make_unique<wire::Message>();
-  open.report->mutable_call()->set_allocated_report(request.release_report());
+  open.report = std::make_unique<Report>();
+  *open.report->message.mutable_call()->mutable_report() = request.report();
 }
 
 class CallerRole final : public Caller, private Dispatcher::Hop {
@@ -90,9 +117,7 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   void OnState(Time /*now*/, LinkId /*link*/, SnapshotPtr /*snapshot*/) override {}
   Time NextWake() const override { return std::min({dispatcher_.NextWake(), ping_at_, dialer_.NextWake()}); }
   void OnWake(Time now) override;
-  void Expect(std::span<const uint64_t> ids) const override {
-    dispatcher_.requests().Prefetch(ids, sizeof(Request));
-  }
+  void Expect(std::span<const uint64_t> ids) const override;
   bool Expire(Time now) override { return dispatcher_.Expire(now); }
   Duration BatchPeriod() const override { return rhythm().batch; }
   bool Serving() const override { return std::ranges::any_of(gateways_.all(), &Gateway::usable); }
@@ -108,7 +133,12 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   void CountRefusals(v1::Refusal::Reason reason, uint32_t count) override {
     own_refusals_.Add(reason, count);
   }
-  uint64_t Rank(Time now, v1::RankRequest request, Time deadline, Done done) override;
+  uint64_t Rank(Time now, const v1::RankRequest& request, Time deadline, Done done) override {
+    return Begin(now, request, deadline, done);
+  }
+  uint64_t Rank(Time now, v1::RankRequest&& request, Time deadline, Done done) override {
+    return Begin(now, request, deadline, done);
+  }
   void Cancel(uint64_t request) override {
     if (OpenRequest* open = dispatcher_.requests().Find(request)) dispatcher_.Close(*open);
   }
@@ -129,7 +159,14 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   void Warn(Time /*now*/, OpenRequest& /*request*/) override {}
   void Finish(Time now, OpenRequest& open) override;
 
-  bool Admits(Time now, Request& request, const Gateway& gateway);
+  // Takes `done`, and a large payload unless `request` is constant.
+  uint64_t Begin(Time now, auto& request, Time deadline, Done& done);
+  Upstream* ChooseAnother(Time now, Request& request, bool stale);
+  bool Admits(Time now, Request& request, const Gateway& gateway) {
+    const bool binds = gateway.backlog.Binds(now, gateway);
+    return (gateway.shed_share == 0 && !binds) || AdmitsInOverload(request, gateway, binds);
+  }
+  bool AdmitsInOverload(Request& request, const Gateway& gateway, bool binds);
   bool HasTriedAnotherThread(const Request& request, const Gateway& gateway) const;
   bool Believed(const Gateway& gateway) const;
   void OnPulse(Time now, Gateway& gateway, const v1::RankResponse& response);
@@ -243,7 +280,7 @@ Duration CallerRole::LongestWait(const v1::RankRequest& request) const {
   return *deadline + (nearest != Duration::max() ? nearest : Duration{});
 }
 
-uint64_t CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done done) {
+uint64_t CallerRole::Begin(Time now, auto& request, Time deadline, Done& done) {
   const Duration stated = request.has_time_left_us()
                               ? std::max(Duration(request.time_left_us()), Duration::zero())
                               : Duration::max();
@@ -261,9 +298,9 @@ uint64_t CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done
   Pack(request, std::exchange(next_key_, keys_.Next()), open);
   const uint64_t id = open.id;
   if (stated == Duration::zero()) {
-    open.held.error = "no time is left: the timeout and time_left_us must be above 0";
+    open.MakeFallback().outcome.error = "no time is left: the timeout and time_left_us must be above 0";
   } else if (deadline <= now) {
-    open.held.refusal = frame::Refusal{};
+    open.MakeFallback().outcome.refusal = frame::Refusal{};
   } else if (dispatcher_.requests().size() > kMaxOpen) {
     open.reason = v1::Refusal::TOO_MANY_REQUESTS;
   } else {
@@ -274,9 +311,7 @@ uint64_t CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done
   return id;
 }
 
-bool CallerRole::Admits(Time now, Request& request, const Gateway& gateway) {
-  const bool binds = gateway.backlog.Binds(now, gateway);
-  if (gateway.shed_share == 0 && !binds) return true;
+bool CallerRole::AdmitsInOverload(Request& request, const Gateway& gateway, bool binds) {
   const frame::Request& call = request.call.request;
   if (!request.rank) request.rank = ranks_.Of(static_cast<float>(call.value));
   if (binds && !gateway.backlog.Admits(gateway, request.timeout, *request.rank)) return false;
@@ -307,9 +342,15 @@ Upstream* CallerRole::Choose(Time now, OpenRequest& open) {
   if (next != nullptr && !network_.BackedUp(next->link) && !(stale && next->backlog.Overloaded(now)) &&
       Admits(now, request, *next))
     return next;
+  return ChooseAnother(now, request, stale);
+}
+
+[[gnu::noinline]] Upstream* CallerRole::ChooseAnother(Time now, Request& request, bool stale) {
+  const Duration time_left = request.due - now;
+  const Rhythm rhythm = dispatcher_.RhythmOf(request);
   // A gateway tries other cells and regions itself, so only its own trouble is worth another gateway.
-  const bool cut_off =
-      request.held.refusal && request.held.refusal->gateway_cut_off && request.attempts.size() == 1;
+  const std::optional<frame::Refusal>& refusal = request.held().refusal;
+  const bool cut_off = refusal && refusal->gateway_cut_off && request.attempts.size() == 1;
   const bool its_own = cut_off || MayPass(request.reason) || request.reason == v1::Refusal::TOO_MANY_REQUESTS;
   if (!its_own) return nullptr;
   bool shed = false;
@@ -353,7 +394,7 @@ bool CallerRole::Send(Time now, OpenRequest& open, Upstream& gateway) {
   request.countable_copies += request.refused ? 0 : 1;
   if (request.report) {
     wire::Message message = frame::ToMessage(&call);
-    message.MergeFrom(*request.report);
+    message.MergeFrom(request.report->message);
     network_.Send(gateway.link, std::move(message));
   } else {
     network_.SendFrame(gateway.link, &call);
@@ -372,6 +413,14 @@ void CallerRole::OnHeard(Time now, Gateway& gateway, std::optional<Time> sent_at
   gateway.backlog.OnHeard(now, gateway, gateway.shed_share > 0, dispatcher_.deadline());
 }
 
+void CallerRole::Expect(std::span<const uint64_t> ids) const {
+  dispatcher_.requests().Prefetch(ids, sizeof(Request) - Request::kKeptBytes);
+  for (const uint64_t id : ids) {
+    if (const OpenRequest* open = dispatcher_.requests().Find(id))
+      Prefetch(static_cast<const Request*>(open)->fallback.get(), sizeof(Fallback));
+  }
+}
+
 void CallerRole::OnFrame(Time now, LinkId link, frame::Any frame) {
   Gateway* gateway = gateways_.Find(link);
   frame::Response** response = std::get_if<frame::Response*>(&frame);
@@ -387,10 +436,11 @@ void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   frame::Response view = frame::TakeResponse(response);
   OnHeard(now, *gateway, view.sent_at, view.received);
   if (response.has_pulse()) return OnPulse(now, *gateway, response);
-  OpenRequest* request = response.has_reported() ? dispatcher_.requests().Find(view.tag) : nullptr;
+  auto* request =
+      static_cast<Request*>(response.has_reported() ? dispatcher_.requests().Find(view.tag) : nullptr);
   if (const Attempt* attempt = request != nullptr ? request->On(link) : nullptr;
-      attempt != nullptr && attempt->open())
-    static_cast<Request*>(request)->reported.reset(response.release_reported());
+      attempt != nullptr && attempt->open() && request->report)
+    request->report->reported.reset(response.release_reported());
   OnResponse(now, *gateway, view);
 }
 
@@ -455,7 +505,7 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, frame::Response& respons
   if (refusal) {
     using enum Dispatcher::Refused;
     request->refused = true;
-    if (!request->answered()) request->held.Keep(response.outcome);
+    if (!request->answered()) request->MakeFallback().outcome.Keep(response.outcome);
     request->queues_full = request->queues_full || refusal->queues_full;
     const v1::Refusal::Reason reason = refusal->queues_full ? v1::Refusal::OVER_HARD_LIMIT : refusal->reason;
     const bool bounced = refusal->gateway_cut_off && reason == v1::Refusal::OVER_HARD_LIMIT;
@@ -468,19 +518,19 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, frame::Response& respons
     return HandOverOutcome(now, *request, response);
   }
   request->Hold(response);
-  response.provisional && request->held.answer ? HoldBaseline(now, *request, gateway)
-                                               : dispatcher_.Finish(now, *request);
+  response.provisional && request->held().answer ? HoldBaseline(now, *request, gateway)
+                                                 : dispatcher_.Finish(now, *request);
 }
 
 void CallerRole::HoldBaseline(Time now, Request& request, const Gateway& gateway) {
-  frame::Answer& baseline = *request.held.answer;
+  frame::Answer& baseline = *request.fallback->outcome.answer;
   std::optional<Charge> memory = request.charger ? request.charger(baseline) : Charge();
   // It is handed over only if the final answer fails to come.
-  if (baseline.tail->has_explanation())
+  if (baseline.tail && baseline.tail->has_explanation())
     baseline.tail.Edit().mutable_explanation()->set_stop(memory ? v1::Explanation::FAILURE
                                                                 : v1::Explanation::PRESSURE);
   if (!memory) return dispatcher_.Finish(now, request);
-  request.held_memory = *std::move(memory);
+  request.fallback->memory = *std::move(memory);
   const Time early = request.deadline - HandOver::WithBaseline(request.timeout - gateway.way());
   if (early < request.due) dispatcher_.requests().SetDue(request, early);
 }
@@ -510,9 +560,10 @@ v1::Refusal::Reason CallerRole::Lacking(Time now, const Request& request) const 
 
 void CallerRole::Finish(Time now, OpenRequest& open) {
   auto& request = static_cast<Request&>(open);
-  frame::Response response{.product_deadline = request.product_deadline, .outcome = request.held};
+  frame::Response response{.outcome = request.held()};
+  if (request.fallback) response.product_deadline = request.fallback->product_deadline;
   frame::Outcome& outcome = response.outcome;
-  if (!outcome.answer && !outcome.error && !request.reported) {
+  if (!outcome.answer && !outcome.error && !request.reported()) {
     const bool stated = outcome.refusal.has_value();
     if (!stated) outcome.refusal = frame::Refusal{};
     ExplainRefusal(now, request, *outcome.refusal, stated);
@@ -544,7 +595,7 @@ void CallerRole::HandOverOutcome(Time now, Request& request, const frame::Respon
   given->set_tag(request.tag);
   given->clear_received();
   given->clear_sent_us();
-  if (request.reported) given->set_allocated_reported(request.reported.release());
+  if (request.reported()) given->set_allocated_reported(request.report->reported.release());
   const std::optional<frame::Answer>& answer = response.outcome.answer;
   const bool large = answer && answer->payload.size() + answer->items.size() >= kLargeBytes;
   request.done(now, std::move(*given));

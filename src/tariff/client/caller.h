@@ -26,7 +26,9 @@ class Caller : public Role {
 
   // Calls `done` once, with an answer, refusal or error, perhaps from inside this call. That is before
   // `deadline`, and within the request's `time_left_us` and LongestWait(). Returns a name for Cancel.
-  virtual uint64_t Rank(Time now, v1::RankRequest request, Time deadline, Done done) = 0;
+  virtual uint64_t Rank(Time now, const v1::RankRequest& request, Time deadline, Done done) = 0;
+  // The same, but a large payload is taken, and not copied.
+  virtual uint64_t Rank(Time now, v1::RankRequest&& request, Time deadline, Done done) = 0;
   // Stops a request that is still open, whose `done` is then dropped.
   virtual void Cancel(uint64_t request) = 0;
   // Has the baseline of an open request charged while it is held. If that gives nothing, it is the answer.

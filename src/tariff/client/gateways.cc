@@ -34,6 +34,7 @@ Gateways::Gateway& Gateways::Add(LinkId link, int region) {
 
 void Gateways::Remove(LinkId link) {
   by_link_.erase(link);
+  last_found_.Forget();
   std::erase_if(all_, [&](const auto& gateway) { return gateway->link == link; });
   nearest_.clear();
   Invalidate();
@@ -128,8 +129,9 @@ Gateways::Gateway* Gateways::Next(Time now, Duration time_left, const Rhythm& rh
     });
     if (roomy != nullptr) return roomy;
   }
-  const bool fits = next->way() < time_left && !next->Doubtful(now, rhythm);
-  return fits && !next->IsOutlier(now, *best_, time_left, random_.Uniform(), rhythm) ? next : nullptr;
+  if (next->way() >= time_left || next->Doubtful(now, rhythm)) return nullptr;
+  const double chance = random_.Uniform();
+  return next == best_ || !next->IsOutlier(now, *best_, time_left, chance, rhythm) ? next : nullptr;
 }
 
 Gateways::Gateway* Gateways::Best(Time now, Duration time_left, const Rhythm& rhythm, Filter eligible) {

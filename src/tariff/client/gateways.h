@@ -6,12 +6,13 @@
 #include <utility>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
 #include "tariff/client/backlog.h"
 #include "tariff/client/product_deadlines.h"
+#include "tariff/economy/last_found.h"
 #include "tariff/economy/random.h"
+#include "tariff/mesh/link_map.h"
 #include "tariff/mesh/upstream.h"
 
 namespace tariff {
@@ -64,8 +65,10 @@ class Gateways {
   Gateway& Add(LinkId link, int region);
   void Remove(LinkId link);
   Gateway* Find(LinkId link) const {
-    const auto found = by_link_.find(link);
-    return found == by_link_.end() ? nullptr : found->second;
+    return last_found_.Get(link, [this](LinkId id) {
+      const auto found = by_link_.find(id);
+      return found == by_link_.end() ? nullptr : found->second;
+    });
   }
   const Gateway* Find(const std::string& address) const {
     const auto found = std::ranges::find(all_, address, &Gateway::address);
@@ -95,7 +98,8 @@ class Gateways {
   bool Spills(Time now, const Gateway& gateway, Duration time_left);
 
   std::vector<std::unique_ptr<Gateway>> all_;
-  absl::flat_hash_map<LinkId, Gateway*> by_link_;
+  LinkMap<Gateway*> by_link_;
+  LastFound<LinkId, Gateway> last_found_;
   // For each process, the links that take turns.
   std::vector<absl::InlinedVector<Gateway*, 1>> nearest_;
   const Gateway* best_ = nullptr;

@@ -23,6 +23,7 @@ class ProductDeadlines {
 
   // `user` is as UserOf gives it. The longest duration if the product has the policy's.
   Duration Of(const std::string& product, uint64_t user) const {
+    if (products_.empty()) return Duration::max();
     const auto found = products_.find(product);
     if (found == products_.end()) return Duration::max();
     const v1::Deadlines::Product& told = found->second;

@@ -5,6 +5,7 @@ namespace {
 
 template <class T>
 void Unpack(Packed<T> packed, google::protobuf::RepeatedField<T>& list) {
+  list.Clear();
   if (packed.empty()) return;
   const int size = static_cast<int>(packed.size());
   list.Reserve(size);
@@ -148,7 +149,6 @@ void Refill(const Request& view, v1::RankRequest& request) {
   if (view.surface != request.surface()) request.mutable_surface()->assign(view.surface);
   if (view.traceparent != request.traceparent()) request.mutable_traceparent()->assign(view.traceparent);
   if (!view.payload.empty() || !request.payload().empty()) request.mutable_payload()->assign(view.payload);
-  request.clear_features();
   Unpack(view.features, *request.mutable_features());
 }
 
@@ -163,17 +163,18 @@ absl::Status Fill(const Request& view, v1::RankRequest& request) {
 }
 
 void Fill(const Answer& view, v1::Answer& answer) {
-  answer.Clear();
+  // The other fields are overwritten, and the texts are mostly those of the last answer.
+  if (HasRareFields(answer)) answer.Clear();
   // Only those, since a tail must not be able to add items.
   if (view.tail) CopyRareFields(*view.tail, answer);
   answer.set_version(Number(view.version));
   answer.set_price(view.price.amount);
-  if (view.quality) answer.set_quality(*view.quality);
-  answer.mutable_depth()->assign(view.depth);
-  answer.mutable_host()->assign(view.host);
+  view.quality ? answer.set_quality(*view.quality) : answer.clear_quality();
+  if (view.depth != answer.depth()) answer.mutable_depth()->assign(view.depth);
+  if (view.host != answer.host()) answer.mutable_host()->assign(view.host);
   Unpack(view.items, *answer.mutable_items());
   Unpack(view.scores, *answer.mutable_scores());
-  if (!view.payload.empty()) answer.mutable_payload()->assign(view.payload);
+  if (!view.payload.empty() || !answer.payload().empty()) answer.mutable_payload()->assign(view.payload);
 }
 
 void Fill(const Refusal& view, v1::Refusal& refusal) {

@@ -61,7 +61,8 @@ absl::StatusOr<std::unique_ptr<LoopClient>> LoopClient::Make(Loop& loop, const C
   return std::unique_ptr<LoopClient>(new LoopClient(loop, options, *std::move(tls)));
 }
 
-uint64_t LoopClient::Begin(v1::RankRequest request, Time deadline, Caller::Done done) {
+template <class Request>
+uint64_t LoopClient::Send(Request&& request, Time deadline, Caller::Done&& done) {
   // A gateway would end the whole stream for it, and so would each one that it was then sent to.
   if (request.ByteSizeLong() > kMaxGrpcRequestBytes - kAddedBytes) {
     v1::RankResponse response = ResponseTo(request);
@@ -69,7 +70,19 @@ uint64_t LoopClient::Begin(v1::RankRequest request, Time deadline, Caller::Done 
     done(network_.loop().Tick(), std::move(response));
     return 0;
   }
-  return caller_->Rank(network_.loop().Tick(), std::move(request), deadline, std::move(done));
+  return caller_->Rank(network_.loop().Tick(), std::forward<Request>(request), deadline, std::move(done));
+}
+
+void LoopClient::Rank(const v1::RankRequest& request, Time deadline, Caller::Done done) {
+  Send(request, deadline, std::move(done));
+}
+
+void LoopClient::Rank(v1::RankRequest&& request, Time deadline, Caller::Done done) {
+  Send(std::move(request), deadline, std::move(done));
+}
+
+uint64_t LoopClient::Begin(v1::RankRequest request, Time deadline, Caller::Done done) {
+  return Send(std::move(request), deadline, std::move(done));
 }
 
 absl::StatusOr<std::unique_ptr<Client>> Client::Make(const ClientOptions& options) try {
@@ -124,7 +137,7 @@ void Client::Rank(v1::RankRequest request, Duration timeout, std::function<void(
 // Requests that come together fall due together, and cannot all be ended in the last moment. Ending one takes
 // no longer than beginning it, so each is due earlier by what those before it took to begin. A thread that
 // is so busy also loses its processor for longer, so a burst ends with time to spare.
-void Client::Begin(v1::RankRequest request, Time called, Duration timeout, Caller::Done done) {
+void Client::Begin(v1::RankRequest&& request, Time called, Duration timeout, Caller::Done done) {
   const Time now = Now();
   timeout = std::min(timeout, client_->caller().LongestWait(request));
   if (called > last_called_) ending_ -= std::min(ending_, called - std::exchange(last_called_, called));

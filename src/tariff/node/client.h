@@ -36,9 +36,9 @@ class LoopClient {
   ~LoopClient();
 
   // Calls `done` once, with an answer, refusal or error, before `deadline`; perhaps from inside this call.
-  void Rank(v1::RankRequest request, Time deadline, Caller::Done done) {
-    Begin(std::move(request), deadline, std::move(done));
-  }
+  // One message that is changed for each request spares a busy caller all allocation.
+  void Rank(const v1::RankRequest& request, Time deadline, Caller::Done done);
+  void Rank(v1::RankRequest&& request, Time deadline, Caller::Done done);
   // The same, and returns a name for Cancel, after which `done` is not called.
   uint64_t Begin(v1::RankRequest request, Time deadline, Caller::Done done);
   void Cancel(uint64_t request) { caller_->Cancel(request); }
@@ -54,6 +54,8 @@ class LoopClient {
 
  private:
   LoopClient(Loop& loop, const ClientOptions& options, TlsPtr tls);
+  template <class Request>
+  uint64_t Send(Request&& request, Time deadline, Caller::Done&& done);
 
   Switchboard network_;
   std::unique_ptr<Caller> caller_;
@@ -81,7 +83,7 @@ class Client {
  private:
   Client() = default;
   // On the client's thread.
-  void Begin(v1::RankRequest request, Time called, Duration timeout, Caller::Done done);
+  void Begin(v1::RankRequest&& request, Time called, Duration timeout, Caller::Done done);
 
   Loop loop_;
   std::unique_ptr<LoopClient> client_;

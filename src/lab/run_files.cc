@@ -4,6 +4,7 @@
 #include <charconv>
 #include <iterator>
 
+#include "absl/container/fixed_array.h"
 #include "fennel/ranker.h"
 #include "fmt/compile.h"
 #include "fmt/format.h"
@@ -128,32 +129,43 @@ RunWriter::RunWriter(const Scenario& scenario, const std::filesystem::path& fold
 void RunWriter::Add(const RecordRow& row) {
   series_.Add(row);
   const Request& request = row.request;
-  fmt::memory_buffer line;
-  const auto out = fmt::appender(line);
-  fmt::format_to(out, FMT_COMPILE("{},{},{},{},{},{},{},{},"), request.id,
-                 scenario_.regions[request.origin].name, scenario_.surfaces[request.surface].name,
-                 request.value, request.breadth, request.ambiguity, request.history, request.due.count());
+  const std::string_view origin = scenario_.regions[request.origin].name;
+  const std::string_view surface = scenario_.surfaces[request.surface].name;
   const std::string_view region =
       row.host.region < 0 ? std::string_view() : scenario_.regions[row.host.region].name;
+  const bool answered = row.outcome == RecordRow::Outcome::kAnswered;
+  const bool handed_off = answered && row.first_stages > 0;
+  const std::string_view hardware = answered ? scenario_.classes[row.host.hardware].name : std::string_view();
+  const std::string_view first_hardware =
+      handed_off ? scenario_.classes[row.first_host.hardware].name : std::string_view();
+  // Writing through a pointer is several times as quick as appending, and a run may have a million rows a
+  // second.
+  constexpr size_t kMostBytesBesidesNames = 512;
+  absl::FixedArray<char, 2 * kMostBytesBesidesNames> line(kMostBytesBesidesNames + origin.size() +
+                                                          surface.size() + region.size() + hardware.size() +
+                                                          first_hardware.size());
+  char* out =
+      fmt::format_to(line.data(), FMT_COMPILE("{},{},{},{},{},{},{},{},"), request.id, origin, surface,
+                     request.value, request.breadth, request.ambiguity, request.history, request.due.count());
   if (row.outcome == RecordRow::Outcome::kLost) {
-    fmt::format_to(out, ",{},lost,,,,,,,,,,", row.client_stall.count());
+    out = fmt::format_to(out, ",{},lost,,,,,,,,,,", row.client_stall.count());
   } else if (row.outcome == RecordRow::Outcome::kRefused) {
-    fmt::format_to(out, "{},{},refused,{},{},,,,,,,,", row.received.count(), row.client_stall.count(),
-                   ReasonName(row.reason), region);
+    out = fmt::format_to(out, FMT_COMPILE("{},{},refused,{},{},,,,,,,,"), row.received.count(),
+                         row.client_stall.count(), ReasonName(row.reason), region);
   } else {
-    fmt::format_to(out, FMT_COMPILE("{},{},answered,,{},{},{},{},{},{:d},{},"), row.received.count(),
-                   row.client_stall.count(), region, scenario_.classes[row.host.hardware].name,
-                   row.host.number, row.candidates, kModelNames[row.model], row.rerank, row.version);
-    for (const uint16_t item : row.items) fmt::format_to(out, FMT_COMPILE("{} "), item);
-    line[line.size() - 1] = ',';
+    out = fmt::format_to(out, FMT_COMPILE("{},{},answered,,{},{},{},{},{},{},{},"), row.received.count(),
+                         row.client_stall.count(), region, hardware, row.host.number, row.candidates,
+                         kModelNames[row.model], row.rerank ? 1 : 0, row.version);
+    for (const uint16_t item : row.items) out = fmt::format_to(out, FMT_COMPILE("{} "), item);
+    out[-1] = ',';
   }
-  if (row.outcome == RecordRow::Outcome::kAnswered && row.first_stages > 0) {
-    fmt::format_to(out, FMT_COMPILE("{},{},{},{}\n"), request.user,
-                   scenario_.classes[row.first_host.hardware].name, row.first_host.number, row.first_stages);
+  if (handed_off) {
+    out = fmt::format_to(out, FMT_COMPILE("{},{},{},{}\n"), request.user, first_hardware,
+                         row.first_host.number, row.first_stages);
   } else {
-    fmt::format_to(out, FMT_COMPILE("{},,,\n"), request.user);
+    out = fmt::format_to(out, FMT_COMPILE("{},,,\n"), request.user);
   }
-  record_.Write({line.data(), line.size()});
+  record_.Write({line.data(), out});
 }
 
 void RunWriter::Add(const GrantRow& row) {

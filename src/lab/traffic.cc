@@ -49,6 +49,11 @@ std::string_view PayloadOf(const Scenario& scenario, const Request& request) {
 
 v1::RankRequest ToRankRequest(const Scenario& scenario, const Request& request) {
   v1::RankRequest message;
+  Refill(scenario, request, message);
+  return message;
+}
+
+void Refill(const Scenario& scenario, const Request& request, v1::RankRequest& message) {
   message.set_request_id(request.id);
   message.set_user_id(request.user);
   message.set_surface(scenario.surfaces[request.surface].name);
@@ -57,7 +62,6 @@ v1::RankRequest ToRankRequest(const Scenario& scenario, const Request& request) 
   message.set_receipt(scenario.outcomes.has_value());
   fennel::WriteFeatures({request.breadth, request.ambiguity, request.history}, message);
   if (scenario.payload_bytes > 0) message.mutable_payload()->assign(PayloadOf(scenario, request));
-  return message;
 }
 
 Zipf::Zipf(uint64_t n, double exponent)

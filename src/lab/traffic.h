@@ -34,6 +34,8 @@ inline Duration DeadlineOf(const Scenario& scenario, const Request& request) {
 // Its random bytes, which stay valid.
 std::string_view PayloadOf(const Scenario& scenario, const Request& request);
 v1::RankRequest ToRankRequest(const Scenario& scenario, const Request& request);
+// `message` is empty, or has another request of this scenario.
+void Refill(const Scenario& scenario, const Request& request, v1::RankRequest& message);
 
 // Draws k from 1 to n in proportion to k ^ -exponent, by rejection-inversion (Hörmann and Derflinger).
 class Zipf {

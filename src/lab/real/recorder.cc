@@ -6,7 +6,7 @@ namespace tariff::lab {
 
 Recorder::Recorder(const std::vector<std::unique_ptr<Load>>& loads, RunSink& sink)
     : loads_(loads), sink_(sink), thread_([this](const std::stop_token& stop) {
-        for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(50))) Move();
+        for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(10))) Move();
       }) {}
 
 void Recorder::Finish() {

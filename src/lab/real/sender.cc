@@ -9,6 +9,7 @@
 #include "lab/real/firewall.h"
 #include "lab/real/stall_meter.h"
 #include "lab/real/usage.h"
+#include "tariff/mesh/prefetch.h"
 #include "tariff/net/log.h"
 #include "tariff/node/client.h"
 
@@ -21,6 +22,9 @@ using namespace std::chrono_literals;
 constexpr Duration kHeartbeat = 2ms;
 // Reading the thread's processor time is a system call, so it is done no more often than this.
 constexpr Duration kWatchEvery = 500us;
+constexpr size_t kLargePayloadBytes = 4 << 10;
+// How many requests or rows ahead are fetched into the cache.
+constexpr size_t kAhead = 8;
 
 class Sender {
  public:
@@ -33,6 +37,8 @@ class Sender {
   void OnTimer(Time now);
   void Send(const Request& request);
   void Finish(uint64_t serial, Time now, v1::RankResponse&& response);
+  bool Give(const RecordRow& row);
+  // The lab sees no row before this.
   void GiveRows();
   void WatchForStall(Time now);
 
@@ -47,7 +53,10 @@ class Sender {
   StallMeter stalls_{2 * scenario_.deadline};
   std::deque<std::optional<Request>> open_;
   uint64_t first_open_ = 0;  // the serial number of the front
+  // Rows that were put on the desk, and those for which it has had no room.
+  size_t given_ = 0;
   std::deque<RecordRow> rows_;
+  v1::RankRequest message_;
 
   Loop loop_;
   Timer timer_{loop_, [this](Time now) { OnTimer(now); }};
@@ -61,16 +70,21 @@ absl::Status Sender::Run(const ClientOptions& options) {
   timer_.Set(Now());
   loop_.Run();
   while (!open_.empty()) Finish(first_open_, Now(), {});
-  for (; !rows_.empty(); std::this_thread::sleep_for(1ms)) GiveRows();
+  for (GiveRows(); !rows_.empty(); GiveRows()) std::this_thread::sleep_for(1ms);
   return absl::OkStatus();
 }
 
+bool Sender::Give(const RecordRow& row) {
+  if (given_ == desk_.rows_taken + desk_.rows.size()) return false;
+  desk_.rows[given_++ % desk_.rows.size()] = row;
+  // The lab's core has read this place last, and a write would wait for it.
+  Prefetch(desk_.rows[(given_ + kAhead) % desk_.rows.size()]);
+  return true;
+}
+
 void Sender::GiveRows() {
-  const size_t limit = desk_.rows_taken + desk_.rows.size();
-  size_t given = desk_.rows_given;
-  for (; !rows_.empty() && given < limit; rows_.pop_front())
-    desk_.rows[given++ % desk_.rows.size()] = rows_.front();
-  desk_.rows_given = given;
+  while (!rows_.empty() && Give(rows_.front())) rows_.pop_front();
+  desk_.rows_given.store(given_, std::memory_order_release);
 }
 
 void Sender::WatchForStall(Time now) {
@@ -81,7 +95,7 @@ void Sender::WatchForStall(Time now) {
 
 void Sender::OnTimer(Time now) {
   WatchForStall(now);
-  desk_.serving = client_->Serving();
+  desk_.serving.store(client_->Serving(), std::memory_order_relaxed);
   if (desk_.stop) return loop_.Stop();
   if (zero_ != desk_.zero.load()) {
     zero_ = desk_.zero;
@@ -103,17 +117,22 @@ void Sender::Send(const Request& request) {
   const uint64_t serial = first_open_ + open_.size();
   open_.emplace_back(request);
   const Time deadline = zero_ + request.due + DeadlineOf(scenario_, request);
-  client_->Rank(ToRankRequest(scenario_, request), deadline,
-                [this, serial](Time, v1::RankResponse&& response) {
-                  const Time now = Now();
-                  WatchForStall(now);
-                  Finish(serial, now, std::move(response));
-                });
+  Refill(scenario_, request, message_);
+  auto done = [this, serial](Time, v1::RankResponse&& response) {
+    const Time now = Now();
+    WatchForStall(now);
+    Finish(serial, now, std::move(response));
+  };
+  // The library takes a large payload, which it would otherwise copy.
+  message_.payload().size() < kLargePayloadBytes ? client_->Rank(message_, deadline, done)
+                                                 : client_->Rank(std::exchange(message_, {}), deadline, done);
 }
 
 void Sender::Finish(uint64_t serial, Time now, v1::RankResponse&& response) {
   if (serial < first_open_) return;  // Run() has given it up
   std::optional<Request>& request = open_[serial - first_open_];
+  // Responses come roughly in order.
+  if (serial + kAhead - first_open_ < open_.size()) Prefetch(open_[serial + kAhead - first_open_]);
   if (response.has_error()) {
     WarnRarely(response.error());
     // The library calls it an error to ask after the deadline, which only a stall of this thread leads to.
@@ -125,7 +144,7 @@ void Sender::Finish(uint64_t serial, Time now, v1::RankResponse&& response) {
   row.client_stall = stalls_.LongestSince(zero_ + request->due);
   request.reset();
   for (; !open_.empty() && !open_.front(); ++first_open_) open_.pop_front();
-  rows_.push_back(row);
+  if (!rows_.empty() || !Give(row)) rows_.push_back(row);
 }
 
 }  // namespace

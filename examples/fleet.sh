@@ -22,7 +22,7 @@ start() {
 }
 start store store run --listen "$ip:7430" --members "$ip:7430" --data "$folder/store" --new
 start coordinator coordinator --name c0 --region local --listen "$ip:7420" --store "$ip:7430" \
-  --policy "$folder/policy.toml"
+  --policy "$folder/policy.toml" --data "$folder/coordinator"
 for number in 0 1; do
   start "matcher$number" matcher --region local --listen "$ip:741$number" --coordinators "$ip:7420"
 done

@@ -1,7 +1,5 @@
 # A host on two machines
 
-**This is not in the product.** It is whole at commit a51e49ce, and was [taken out again](withheld-majorities.md).
-
 ## The problem
 
 A host restarts without a coordinator if its matchers hold a vow that it made in the last 5 s. In that time it could have served a later version on another machine, with other `--matchers`.

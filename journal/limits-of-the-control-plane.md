@@ -10,12 +10,7 @@ A fleet that [never answered then](bugs/control-plane-waits.md) refused 63% of i
 
 ## Half of an even number of coordinators can miss a lost change
 
-An independent, model-run check found this. One of two coordinators is down while the other acknowledges a cap. Every node restarts, the store has an old disk, and the second coordinator is late.
-The first sees a sound store, a folder that agrees with it, and a silent colleague. It sees the same after any plain restart while its colleague is down, and the fleet must then serve.
-The other way out is to acknowledge only with a majority, but a fleet of two regions could then set no cap while one was lost. So hosts serve without the cap until the second returns and refills the store.
-To wait for a majority only at a cold start would not be rare enough: one of two regions could then not serve after a power cut for as long as the other was lost, although its store was sound.
-A tie-breaker, such as the first name or a vote of the store's, does not help: the half without it cannot serve, and the store's vote goes back with its disks. Hosts' remembered versions end with a power cut.
-With an odd number any two halves meet, and this cannot happen. Test: `KnownBugOfFolders.*`.
+We held this to be unfixable, since two regions could otherwise set no cap while one was lost. [A third site](majorities.md) lifts that.
 
 ## A backup cannot know what nobody has noticed
 
@@ -33,14 +28,8 @@ A router returns with a change from any of the runs that there have ever been. T
 Runs have random ids, since a store that goes back would repeat any counter. To know them all takes room that grows without end, and a version is limited to 1 MiB.
 So some limit must exist, and beyond it either a lost change is dropped unseen, or a sound node is named. We name it. Test: `KnownBugOfLostVersions.ARouter*`.
 
-## A coordinator that lists itself starts no fleet
-
-Its only peer's address leads to itself, and the store is empty. Either it is alone, or a name server gives its address for a colleague's, as when a pod has taken over another's address, and that colleague holds the only copy of the policy.
-To start would replace that policy, so it waits, and commands name the address. Test: `KnownBugOfPeerLists.*`.
-
 ## Elsewhere
 
-- [A host that ran on another machine within its vow](bugs/a-host-that-changed-its-matchers-went-back.md#the-wait).
 - [A reboot beside a lost member that takes half of the coordinators](bugs/a-reboot-beside-a-lost-member-stopped-the-store.md).
 - [A revoked signature, with neither the store nor folders](bugs/a-restarted-coordinator-did-not-sign-again.md#what-is-left).
 - [Stolen and shared keys](stolen-keys.md).

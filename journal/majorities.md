@@ -1,7 +1,5 @@
 # Majorities, folders and members
 
-**This is not in the product.** It is whole at commit a51e49ce, and was [taken out again](withheld-majorities.md).
-
 ## The problem
 
 Half of the coordinators could acknowledge a change, so that two regions could go on without either. Four runs then lost a change, or lowered a host's version:

@@ -1,18 +1,19 @@
 // A read finds every version that was released before it began
 // (docs/protocol.md, "Catching up").
-// The model follows one version. Any step may wait for ever, which covers pauses, partitions and a store that is down.
+// The model follows one version, and a coordinator that restarts has lost it, as with an old folder.
+// Any step may wait for ever, which covers pauses, partitions and a store that is down.
 #include "rules.inc"
 
-#define RELEASE_NEEDS_HALF 1
+#define RELEASE_NEEDS_A_MAJORITY 1
 #define POLL_NEEDS_A_MAJORITY 2
 #define ONLY_THE_CAUGHT_UP_ANSWER 3
 #define A_RESTART_OUTWAITS_ITS_WORD 4
 
-#define N 4
-#define HALF (keeps(RELEASE_NEEDS_HALF) -> 2 : 1)
-#define MAJORITY (keeps(POLL_NEEDS_A_MAJORITY) -> 3 : 2)
+#define N 3
+#define HOLDERS (keeps(RELEASE_NEEDS_A_MAJORITY) -> 2 : 1)
+#define MAJORITY (keeps(POLL_NEEDS_A_MAJORITY) -> 2 : 1)
 #define ROUTER N
-#define count(set) ((set & 1) + (set >> 1 & 1) + (set >> 2 & 1) + (set >> 3 & 1))
+#define count(set) ((set & 1) + (set >> 1 & 1) + (set >> 2 & 1))
 
 bool holds[N + 1];
 bool caught_up[N + 1] = true;
@@ -52,7 +53,6 @@ proctype coordinator(byte c) {
   :: d_step { may_answer(0, c) -> answer(0, c) }
   :: d_step { may_answer(1, c) -> answer(1, c) }
   :: d_step { may_answer(2, c) -> answer(2, c) }
-  :: d_step { may_answer(3, c) -> answer(3, c) }
   :: d_step { may_answer(ROUTER, c) -> answer(ROUTER, c) }
   :: d_step { polling[c] && count(answered[c]) >= MAJORITY -> finish(c) }
   od
@@ -61,11 +61,11 @@ proctype coordinator(byte c) {
 init {
   atomic {
     read_weakened();
-    run coordinator(0); run coordinator(1); run coordinator(2); run coordinator(3)
+    run coordinator(0); run coordinator(1); run coordinator(2)
   }
   do
   :: d_step {
-       !released && holds[0] && 1 + count(words) >= HALF ->
+       !released && holds[0] && 1 + count(words) >= HOLDERS ->
        released = true; words = 0; former_words = 0
      }
   :: d_step { released -> polling[ROUTER] = true }

@@ -1,18 +1,18 @@
 // A new planner gives a silent matcher's budget away at once, if every host on its predecessor's roll has turned up
 // elsewhere (src/tariff/budget/README.md, rule 10). The budget is one unit, which the silent matcher holds. There are two
-// hosts, which move at will, and four coordinators, which restart at will.
+// hosts, which move at will, and three coordinators, which restart at will.
 #include "rules.inc"
 
 #define A_MAJORITY_KEEPS_A_ROLL_FIRST 1
 #define A_PROPOSAL_BINDS_AT_ONCE 2
 #define A_ROLL_HAS_EVERY_ADMITTED_HOST 3
 #define THE_STORE_SAYS_WHEN_ROLLS_END 4
-#define A_SUCCESSOR_HEARS_HALF 5
+#define A_SUCCESSOR_HEARS_A_MAJORITY 5
 #define ONE_THAT_HAS_FORGOTTEN_DOES_NOT_ANSWER 6
 #define A_SUCCESSOR_ASKS_AFTER_THE_TENURE 7
 #define A_HOST_IS_FOUND_AFTER_THE_TENURE 8
 
-#define count(set) ((set & 1) + (set >> 1 & 1) + (set >> 2 & 1) + (set >> 3 & 1))
+#define count(set) ((set & 1) + (set >> 1 & 1) + (set >> 2 & 1))
 #define allowed (roll[kept] & (keeps(A_PROPOSAL_BINDS_AT_ONCE) -> roll[proposed] : 3))
 
 // Sets of hosts: those that have a session with the silent matcher, and whose session is admitted.
@@ -23,7 +23,7 @@ bool tenure = true, bound = true;
 // The store says that it keeps to its rolls. The successor's claim fixes that.
 bool stored = true, deposed;
 // The number of each coordinator's roll, or 0.
-byte has[4];
+byte has[3];
 // The successor: who has answered, their latest roll, and the hosts that it has found at another matcher.
 byte answered, latest, found;
 
@@ -55,18 +55,18 @@ proctype coordinator(byte c) {
 init {
   atomic {
     read_weakened(); run host(1); run host(2);
-    run coordinator(0); run coordinator(1); run coordinator(2); run coordinator(3)
+    run coordinator(0); run coordinator(1); run coordinator(2)
   }
   do
   :: propose(0)
   :: propose(1)
   :: propose(3)
-  :: d_step { count(keepers) > (keeps(A_MAJORITY_KEEPS_A_ROLL_FIRST) -> 2 : 1) -> kept = proposed; keepers = 0 }
+  :: d_step { count(keepers) > (keeps(A_MAJORITY_KEEPS_A_ROLL_FIRST) -> 1 : 0) -> kept = proposed; keepers = 0 }
   :: d_step { !deposed -> stored = false }
   :: d_step { !stored || !keeps(THE_STORE_SAYS_WHEN_ROLLS_END) -> bound = false }
   :: d_step { deposed = true }
   :: d_step { deposed -> tenure = false; keepers = 0 }
   // The successor gives the unit to the other matcher.
-  :: d_step { count(answered) > (keeps(A_SUCCESSOR_HEARS_HALF) -> 1 : 0) && !(roll[latest] & ~found) -> assert(!admitted) }
+  :: d_step { count(answered) > (keeps(A_SUCCESSOR_HEARS_A_MAJORITY) -> 1 : 0) && !(roll[latest] & ~found) -> assert(!admitted) }
   od
 }

@@ -7,7 +7,7 @@
   This also stops a thief with a router's key from setting such a host back.
 - **Cost.** While no coordinator can confirm a version, a host that restarts with an empty `/dev/shm`, as in a new pod, waits. It used to serve if there was no cap. Each version costs a host one small write to memory.
 - **Tests.** `Handover.NorDoesOneThatIsAddedAgain*`, `Handover.MatchersThatForgetAMove*`, `Handover.NorOneThatStartsInANewPodEachTime`, `AStolenRouterKey.AtAllOfAHostsContacts*`.
-- **Still open.** The life in between runs on another machine, and the host is back on its first within the same 5 s: `KnownBugOfHandovers.*`.
+- **Left open then.** The life in between runs on another machine, and the host is back on its first within the same 5 s. [Claims](../host-claims.md) closed that.
 
 These lost on paper:
 

@@ -125,7 +125,9 @@ void AddCoordinator(CLI::App& app, const lab::Parts& parts) {
   command.add_option("--name", flags->role.name, "A name that no other coordinator has")
       ->check(Utf8Text())
       ->required();
-  command.add_option("--region", flags->role.region, "Its region in the policy")
+  command
+      .add_option("--region", flags->role.region,
+                  "Its region in the policy, or any other name at a third site")
       ->check(Utf8Text())
       ->required();
   AddAddress(command, "--listen", flags->listen, "Where routers, operators and coordinators reach it")
@@ -137,7 +139,9 @@ void AddCoordinator(CLI::App& app, const lab::Parts& parts) {
                   "Makes --store an etcd of your own, in which all of the fleet's keys start with this")
       ->check(Utf8Text());
   command.add_option("--policy", flags->policy, "Becomes version 1 if the store is empty")->type_name("FILE");
-  command.add_option("--data", flags->data, "Where to keep the last version, in case the store loses it")
+  command
+      .add_option("--data", flags->data,
+                  "Where it saves each version; by default systemd's or the user's state folder")
       ->type_name("DIR");
 }
 

@@ -24,7 +24,7 @@ Node& AddNode(const Scenario& scenario, Layout& layout, Node::Kind kind, int reg
   node.kind = kind;
   node.region = region;
   node.number = number;
-  node.name = fmt::format("{}-{}", scenario.regions[region].name, KindName(kind));
+  node.name = fmt::format("{}-{}", scenario.SiteName(region), KindName(kind));
   if (node.IsProcess()) node.name += fmt::format("-{}", number);
   return node;
 }
@@ -100,6 +100,7 @@ Layout::Layout(const Scenario& scenario) {
   for (int r = 0; r < regions; ++r) {
     for (int n = 0; n < kCoordinatorsPerRegion; ++n) AddNode(scenario, *this, Node::Kind::kCoordinator, r, n);
   }
+  AddNode(scenario, *this, Node::Kind::kCoordinator, scenario.tiebreaker_site(), 0);
   for (int r = 0; r < regions; ++r) AddRelays(scenario, r, *this);
   for (int r = 0; r < regions; ++r) AddCells(scenario, r, *this);
   for (int r = 0; r < regions; ++r) {
@@ -117,7 +118,9 @@ Layout::Layout(const Scenario& scenario) {
 
   Random random(Random::Mix(~scenario.seed));
   for (Node& node : nodes) {
-    node.seed = random.Next() >> 1;
+    // The tiebreaker draws its own, so that a scenario's seed gives all other nodes the same with or without
+    // it.
+    node.seed = (node.region == scenario.tiebreaker_site() ? Random::Mix(scenario.seed) : random.Next()) >> 1;
     node.address = node.name + ":1";
     if (!node.IsProcess()) continue;
     Random clock(node.seed);

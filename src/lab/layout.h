@@ -20,7 +20,7 @@ struct Node {
   Kind kind = Kind::kHost;
   // east/gen1/3 for a host; else east-gateway-0, east-0-matcher-1, east-users and so on.
   std::string name;
-  int region = 0;  // the operators sit in the first
+  int region = 0;  // or the tiebreaker's site; the operators sit in the first
   // Counts a host within its region and class, a matcher within its cell, and others within their region.
   int number = 0;
   int hardware = -1;  // hosts
@@ -40,6 +40,7 @@ struct Node {
   std::string OwnName() const;
   bool IsProcess() const { return kind <= Kind::kHost; }
   bool IsRouter() const { return kind == Kind::kMatcher || kind == Kind::kGateway; }
+  bool HasDisk() const { return kind <= Kind::kCoordinator; }
   bool IsControlOrStore() const { return kind <= Kind::kRelay; }
 };
 

@@ -41,6 +41,24 @@ bool Event::MakesIsland() const {
          (role == Role::kRouter || role == Role::kAll);
 }
 
+std::string Scenario::SiteName(int site) const {
+  if (site != tiebreaker_site()) return regions[site].name;
+  std::string name = "tiebreaker";
+  while (FindRegion(name)) name += "-site";
+  return name;
+}
+
+// The tiebreaker is as far from each region as that region's nearest neighbour, and beside a lone one.
+Duration Scenario::RoundTrip(int from, int to) const {
+  if (from != tiebreaker_site() && to != tiebreaker_site()) return FromMillis(regions[from].rtt_ms[to]);
+  const int region = std::min(from, to);
+  std::optional<Duration> nearest;
+  for (int other = 0; from != to && other < region_count(); ++other) {
+    if (other != region) nearest = std::min(RoundTrip(region, other), nearest.value_or(Duration::max()));
+  }
+  return nearest.value_or(Duration::zero());
+}
+
 std::optional<int> Scenario::FindRegion(std::string_view name) const { return FindByName(regions, name); }
 std::optional<int> Scenario::FindClass(std::string_view name) const { return FindByName(classes, name); }
 std::optional<int> Scenario::FindSurface(std::string_view name) const { return FindByName(surfaces, name); }

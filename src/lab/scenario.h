@@ -199,7 +199,11 @@ struct Scenario {
   std::optional<int> FindRegion(std::string_view name) const;
   std::optional<int> FindClass(std::string_view name) const;
   std::optional<int> FindSurface(std::string_view name) const;
-  Duration RoundTrip(int from, int to) const { return FromMillis(regions[from].rtt_ms[to]); }
+  // The sites are the regions, and then one that has only a coordinator, so that their number is odd.
+  int tiebreaker_site() const { return region_count(); }
+  std::string SiteName(int site) const;
+  // Between two sites.
+  Duration RoundTrip(int from, int to) const;
   // A region's lanes, or the fleet's.
   int64_t Lanes(std::optional<int> region) const;
   // Those of the hosts that the policy expects.

@@ -29,7 +29,9 @@ bool HasRole(const Node& node, Event::Role role) {
   return node.IsProcess();
 }
 
-bool IsCandidate(const Node& node, const Event& event) {
+bool IsCandidate(const Scenario& scenario, const Node& node, const Event& event) {
+  // A fraction is rounded up, so it would always take a site's only node. That goes when both of a pair do.
+  if (node.region == scenario.tiebreaker_site() && event.fraction <= 0.5) return false;
   if (!HasRole(node, event.role) || event.region.value_or(node.region) != node.region) return false;
   if (event.only_matchers) return node.kind == Node::Kind::kMatcher;
   if (node.kind != Node::Kind::kHost) return event.kind != Event::Kind::kSlow;
@@ -96,7 +98,7 @@ std::vector<NodeId> Faults::Select(const Event& event, const Leads& leads) const
   std::map<std::tuple<Node::Kind, int, int>, std::vector<NodeId>> groups;
   for (NodeId id = 0; id < layout_.size(); ++id) {
     const Node& node = layout_.nodes[id];
-    if (IsCandidate(node, event)) groups[{node.kind, node.region, node.hardware}].push_back(id);
+    if (IsCandidate(scenario_, node, event)) groups[{node.kind, node.region, node.hardware}].push_back(id);
   }
   std::vector<NodeId> victims;
   for (auto& [key, group] : groups) {
@@ -113,7 +115,7 @@ std::vector<NodeId> Faults::Select(const Event& event, const Leads& leads) const
 std::vector<NodeId> Faults::SelectMachines(const Event& event) const {
   std::map<int, std::set<int>> regions;
   for (const Node& node : layout_.nodes) {
-    if (IsCandidate(node, event)) regions[node.region].insert(node.machine);
+    if (IsCandidate(scenario_, node, event)) regions[node.region].insert(node.machine);
   }
   std::set<int> machines;
   for (const auto& [region, all] : regions) {
@@ -177,7 +179,7 @@ void Faults::Rewire() {
       const int region = event.from == Event::From::kOtherRegions ? layout_.nodes[victim].region : -1;
       std::vector<bool>& side = sides.try_emplace(region, layout_.size()).first->second;
       side[victim] = true;
-      if (event.MakesIsland()) side[layout_.users[region]] = true;
+      if (event.MakesIsland() && region != scenario_.tiebreaker_site()) side[layout_.users[region]] = true;
     }
     for (const auto& [region, side] : sides) {
       std::vector<bool> beyond(layout_.size());

@@ -65,6 +65,27 @@ TEST_F(NodesAheadOfTheStore, RoutersKeepALostCutAndStayNamedThoughTheCoordinator
   ExpectNamedUntilARestore(held, "matcher-0");
 }
 
+TEST_F(NodesAheadOfTheStore, HostsThatRememberOnlyLostPlansServeAgainAboveThem) {
+  SetBudget(0.9);
+  RunFor(2s);
+  const size_t old_disk = store().versions().size();
+  std::vector<NodeId> nodes;
+  for (const Kind kind : {Kind::kCoordinator, Kind::kMatcher, Kind::kGateway, Kind::kHost})
+    std::ranges::copy(All(kind), back_inserter(nodes));
+  wire::State plan = store().newest()->state();
+  plan.set_version(plan.version() + 500);
+  store().Restore(Snapshot::Make(plan).value());
+  RunFor(3s);
+  for (const NodeId node : nodes) engine().Kill(node);
+  store().Rewind(old_disk);
+  ASSERT_LT(Number(store().newest()->version()), plan.version());
+  Restart(nodes);
+  RunFor(10s);
+  for (const NodeId host : All(Kind::kHost)) EXPECT_TRUE(run_.fleet().role(host)->Serving());
+  EXPECT_GT(Number(store().newest()->version()), plan.version());
+  EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.9);
+}
+
 TEST_F(NodesAheadOfTheStore, NoChangeIsInForceWhereRoutersAreThoughTheyHaveNeverReported) {
   const size_t old_disk = 1;
   SetBudget(0.95);
@@ -322,10 +343,10 @@ TEST_F(NodesAheadOfTheStore, AnOverdueCapDoesNotForkTheHistoryBeforeRoutersAreHe
   EXPECT_FALSE(StatusAt(coordinators_[0]).store_behind());
 }
 
-enum StayDown { kNone, kHalfOfTheCoordinators, kThoseAndAMatcher };
+enum StayDown { kNone, kTwoOfFiveCoordinators, kThoseAndAMatcher };
 class HostsAheadOfTheStore : public NodesAheadOfTheStore, public testing::WithParamInterface<StayDown> {};
 INSTANTIATE_TEST_SUITE_P(, HostsAheadOfTheStore,
-                         testing::Values(kNone, kHalfOfTheCoordinators, kThoseAndAMatcher));
+                         testing::Values(kNone, kTwoOfFiveCoordinators, kThoseAndAMatcher));
 
 TEST_P(HostsAheadOfTheStore, AreNamedAndNoChangeIsInForceUntilTheyHaveIt) {
   const size_t old_disk = store().versions().size();
@@ -336,6 +357,7 @@ TEST_P(HostsAheadOfTheStore, AreNamedAndNoChangeIsInForceUntilTheyHaveIt) {
   for (const Kind kind : {Kind::kMatcher, Kind::kGateway})
     std::ranges::copy(All(kind), back_inserter(restarted));
   for (const NodeId node : restarted) engine().Kill(node);
+  RewindFolders(restarted, old_disk);
   store().Rewind(old_disk);
   if (GetParam() == kThoseAndAMatcher) std::erase(restarted, All(Kind::kMatcher)[1]);
   if (GetParam() != kNone)

@@ -62,12 +62,16 @@ class ForkedStore : public SmallFleet {
     std::vector<NodeId> restarted(coordinators_.begin(), coordinators_.end() - 1);
     for (const Kind kind : {Kind::kMatcher, Kind::kGateway})
       std::ranges::copy(All(kind), back_inserter(restarted));
-    if (hosts_too) std::ranges::copy(All(Kind::kHost), back_inserter(restarted));
+    for (const NodeId host : hosts_too ? All(Kind::kHost) : std::vector<NodeId>()) {
+      restarted.push_back(host);
+      run_.fleet().ClearMemory(host);
+    }
     for (const NodeId node : paused_) {
       std::erase(restarted, node);
       engine().Pause(node);
     }
     for (const NodeId node : restarted) engine().Kill(node);
+    RewindFolders(restarted, old_disk);
     store().Rewind(old_disk);
     Restart(restarted);
     RunFor(2s);
@@ -143,7 +147,7 @@ TEST_F(ForkedStore, TakesNoChangeAndGoesOnLeasingUntilTheOperatorHasChosen) {
 // The three that answer are a majority, but two of them had the cut and have forgotten it.
 TEST_F(LostStore, IsNotRefilledOnTheWordOfCoordinatorsThatHaveRestarted) {
   const NodeId lagging = coordinators_[0];
-  const NodeId holder = coordinators_[3];
+  const std::set<NodeId> holders = {coordinators_[3], coordinators_[4]};
   Cut([&](NodeId a, NodeId) { return a == lagging; });
   RunFor(3s);
   ASSERT_NE(SetBudget(0.5), 0);
@@ -153,7 +157,7 @@ TEST_F(LostStore, IsNotRefilledOnTheWordOfCoordinatorsThatHaveRestarted) {
   }
   store().Rewind(0);
   Restart({coordinators_[1], coordinators_[2]});
-  Cut([&](NodeId a, NodeId) { return a == holder; });
+  Cut([&](NodeId a, NodeId) { return holders.contains(a); });
   RunFor(10s);
   EXPECT_EQ(store().newest(), nullptr);
   EXPECT_THAT(FormatStatus(StatusAt(lagging)), HasSubstr("tariff policy restore"));
@@ -165,7 +169,8 @@ TEST_F(LostStore, IsNotRefilledOnTheWordOfCoordinatorsThatHaveRestarted) {
 
 TEST_F(LostStore, IsRestoredByOneCommandIfThoseWhoCouldVouchAreGoneForGood) {
   const Version cut{SetBudget(0.5)};
-  engine().Kill(coordinators_[3]);
+  for (const int index : {3, 4}) engine().Kill(coordinators_[index]);
+  RewindFolders({coordinators_[1], coordinators_[2]}, 1);
   store().Rewind(0);
   Restart({coordinators_[1], coordinators_[2]});
   RunFor(5s);
@@ -461,10 +466,18 @@ class TwinVersion : public ForkedStore {
     }
     RunFor(200ms);
     lost_ = dynamic_cast<const MeshRole&>(*run_.fleet().role(away[0])).version();
+    RewindFolders(others, old_disk);
     store().Rewind(old_disk);
     Restart(others);
     RunFor(6s);
-    while (store().newest()->version() < lost_) Change(0.3 + 0.001 * static_cast<double>(changes_ % 2));
+    const auto count_to = [&](uint64_t number) {
+      while (Number(store().newest()->version()) < number)
+        Change(0.3 + 0.001 * static_cast<double>(changes_ % 2));
+    };
+    // A plan that has waited behind these changes must not slip in beside the last, and pass the number.
+    count_to(Number(lost_) - 5);
+    RunFor(3s);
+    count_to(Number(lost_));
     ASSERT_EQ(store().newest()->version(), lost_);
     for (const NodeId node : away) engine().Resume(node);
     RunFor(4s);

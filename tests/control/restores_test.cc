@@ -4,7 +4,6 @@
 #include <set>
 #include <tuple>
 
-#include "control/folders.h"
 #include "control/small_fleet.h"
 #include "tariff/control/doubted_floors.h"
 #include "tariff/mesh/mesh_role.h"
@@ -237,7 +236,7 @@ struct SetClocks {
   int64_t error_ms = 0;
 };
 
-// How many of the four coordinators outlive the old disk, behind a cut.
+// How many of the five coordinators outlive the old disk, behind a cut.
 class BlindRestore : protected SetClocks, public Restores, public testing::WithParamInterface<int> {
  protected:
   BlindRestore() : Restores(With(Options())) {}
@@ -257,6 +256,7 @@ TEST_P(BlindRestore, GivesUpNoChangeThatAnOlderDiskTookWhileAllClocksWereSetBack
     Restart(nodes);
   };
   error_ms = -3'600'000;
+  RewindFolders({coordinators_.begin(), coordinators_.end() - GetParam()}, old_disk);
   store().Rewind(old_disk);
   restart(AllNodes());
   RunFor(4s);
@@ -264,6 +264,7 @@ TEST_P(BlindRestore, GivesUpNoChangeThatAnOlderDiskTookWhileAllClocksWereSetBack
   ASSERT_NE(cut, Version{});
   RunFor(1s);
   store().Restore(restored);
+  RewindFolders({coordinators_.begin(), coordinators_.end() - GetParam()}, store().versions().size());
   restart(coordinators_);
   Heal();
   RunFor(6s);
@@ -309,6 +310,7 @@ TEST_P(ForgottenRestore, UndoesNoLaterChangeWhenARouterReturnsWithIt) {
   std::vector<NodeId> others = AllNodes();
   std::erase(others, away);
   GetParam() ? RestoreStore(backup, kRightClock) : store().Rewind(old_disk);
+  for (const NodeId host : All(Kind::kHost)) run_.fleet().ClearMemory(host);
   Restart(others);
   RunFor(5s);
   // Otherwise they would know which restore came last.
@@ -342,9 +344,14 @@ TEST_F(Restores, RoutersThatHoldAnEarlierOneTakeTheNextThoughTheyWereNotHeard) {
     EXPECT_EQ(Node(matcher).snapshot()->policy().fleet_budget(), 0.95);
 }
 
-class CoordinatorsWithDisks : protected Folders, public Restores {
+class CoordinatorsWithDisks : public Restores {
  protected:
-  CoordinatorsWithDisks() : Restores(With(Options())) { Attach(run_); }
+  CoordinatorsWithDisks() {
+    for (const NodeId node : coordinators_) run_.fleet().folder(node).lasts = true;
+  }
+  void SetFull(bool full) {
+    for (const NodeId node : coordinators_) run_.fleet().folder(node).full = full;
+  }
 };
 
 TEST_F(CoordinatorsWithDisks, RefillAStoreThatWentBackWhileEveryNodeRestarted) {
@@ -373,7 +380,7 @@ TEST_F(CoordinatorsWithDisks, OneWithANewDiskStartsNoFleetBeforeTheOthersHaveRea
   SetBudget(0.5);
   for (const NodeId node : AllNodes()) engine().Kill(node);
   store().Rewind(0);
-  saved[run_.fleet().layout().nodes[coordinators_[0]].name] = nullptr;
+  run_.fleet().folder(coordinators_[0]).saved = nullptr;
   Cut([&](NodeId a, NodeId b) {
     return Is(a, Kind::kStore) && Is(b, Kind::kCoordinator) && b != coordinators_[0];
   });
@@ -389,7 +396,7 @@ TEST_F(CoordinatorsWithDisks, NoHostsVersionFallsThoughOnlyPlansWereLost) {
   const size_t old_disk = store().versions().size();
   const Version rewound = store().newest()->version();
   const NodeId matcher = All(Kind::kMatcher).front();
-  flush = 150ms;
+  for (const NodeId node : coordinators_) run_.fleet().folder(node).flush = 150ms;
   for (int step = 0; step < 30'000 && Node(matcher).version() <= rewound; ++step) RunFor(1ms);
   const Version released = Node(matcher).version();
   ASSERT_GT(released, rewound);
@@ -400,20 +407,34 @@ TEST_F(CoordinatorsWithDisks, NoHostsVersionFallsThoughOnlyPlansWereLost) {
   EXPECT_THAT(store().newest()->state().change().summary(), HasSubstr("refilled"));
 }
 
-TEST_F(CoordinatorsWithDisks, FullOnesAcknowledgeNoChangeButHoldUpNone) {
-  full = true;
+TEST_F(CoordinatorsWithDisks, FullOnesNeitherAcknowledgeNorReleaseAChange) {
+  SetFull(true);
   wire::AdminRequest request;
   request.mutable_change()->set_id(7);
   request.mutable_change()->mutable_budget()->set_share(0.5);
   const auto acknowledged = std::make_shared<bool>();
   run_.Ask(request,
            [=](Time, const wire::AdminResponse& response) { *acknowledged = response.has_changed(); });
+  RunFor(4s);
+  EXPECT_FALSE(*acknowledged);
+  for (const NodeId matcher : All(Kind::kMatcher))
+    EXPECT_NE(Node(matcher).snapshot()->policy().fleet_budget(), 0.5);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
+  EXPECT_THAT(StatusAt(coordinators_[0]).majority_awaits(), HasSubstr("takes no writes"));
+  SetFull(false);
+  EXPECT_TRUE(Ask(request).has_changed());
   RunFor(1s);
   EXPECT_EQ(Node(All(Kind::kMatcher).back()).snapshot()->policy().fleet_budget(), 0.5);
-  RunFor(3s);
-  EXPECT_FALSE(*acknowledged);
-  full = false;
-  EXPECT_TRUE(Ask(request).has_changed());
+}
+
+TEST_F(CoordinatorsWithDisks, AMinorityOfFullOnesHoldsUpNoChange) {
+  for (const int index : {0, 1}) run_.fleet().folder(coordinators_[index]).full = true;
+  for (const double share : {0.5, 0.6}) {
+    ASSERT_NE(SetBudget(share), 0);
+    RunFor(1s);
+    for (const NodeId matcher : All(Kind::kMatcher))
+      EXPECT_EQ(Node(matcher).snapshot()->policy().fleet_budget(), share);
+  }
 }
 
 TEST_F(CoordinatorsWithDisks, DoubtTheFloorsInThemWhenTheyRefillAnEmptyStore) {
@@ -424,21 +445,98 @@ TEST_F(CoordinatorsWithDisks, DoubtTheFloorsInThemWhenTheyRefillAnEmptyStore) {
   EXPECT_TRUE(HasStandIns(store().versions().at(0)->state()));
 }
 
-// To the half that starts first, this looks like a sound store and colleagues that are gone for good.
-using KnownBugOfFolders = CoordinatorsWithDisks;
-TEST_F(KnownBugOfFolders, HalfThatMissedAChangeServeWithoutItIfTheStoreHasLostIt) {
+// To those that start first, this looks like a sound store and colleagues that are gone for good.
+TEST_F(CoordinatorsWithDisks, ThoseThatMissedAChangeDoNotServeWithoutItIfTheStoreHasLostIt) {
   const size_t old_disk = store().versions().size();
   for (const int index : {0, 1}) engine().Kill(coordinators_[index]);
   ASSERT_NE(SetBudget(0.5), 0);
   store().Rewind(old_disk);
   Restart(AllNodes());
-  for (const int index : {2, 3}) engine().Kill(coordinators_[index]);
+  for (const int index : {2, 3, 4}) engine().Kill(coordinators_[index]);
   RunFor(5s);
-  const double serving = Metric(Kind::kHost, "tariff_serving");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving, 0), "serving");
-  for (const int index : {2, 3}) engine().Start(coordinators_[index]);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0);
+  for (const int index : {2, 3, 4}) engine().Start(coordinators_[index]);
   RunFor(5s);
   EXPECT_EQ(StoredBudget(), 0.5);
+}
+
+TEST_F(CoordinatorsWithDisks, OneWithAnEmptyFolderMakesNoMajorityWithThoseThatMissedAChange) {
+  const size_t old_disk = store().versions().size();
+  for (const int index : {0, 1}) engine().Kill(coordinators_[index]);
+  ASSERT_NE(SetBudget(0.5), 0);
+  store().Rewind(old_disk);
+  run_.fleet().folder(coordinators_[2]).saved = nullptr;
+  Restart(AllNodes());
+  for (const int index : {3, 4}) engine().Kill(coordinators_[index]);
+  for (int restart = 0; restart < 2; ++restart) {
+    RunFor(5s);
+    EXPECT_EQ(store().versions().size(), old_disk);
+    EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0);
+    Restart({coordinators_[2]});
+  }
+  engine().Start(coordinators_[3]);
+  RunFor(3s);
+  engine().Start(coordinators_[4]);
+  RunFor(5s);
+  EXPECT_EQ(StoredBudget(), 0.5);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
+}
+
+TEST_F(CoordinatorsWithDisks, OneWithAnOldFolderLosesNoChangeThatAnotherHolds) {
+  const size_t old_disk = store().versions().size();
+  for (const int index : {0, 1}) engine().Kill(coordinators_[index]);
+  const Version cut{SetBudget(0.5)};
+  ASSERT_NE(cut, Version{});
+  RewindFolders({coordinators_[2]}, old_disk);
+  store().Rewind(old_disk);
+  Restart(AllNodes());
+  engine().Kill(coordinators_[4]);
+  for (int step = 0; step < 100; ++step) {
+    RunFor(50ms);
+    for (const NodeId host : All(Kind::kHost)) {
+      lab::sim::Metrics metrics;
+      run_.fleet().role(host)->Collect(metrics);
+      ASSERT_TRUE(metrics.Sum("tariff_serving") == 0 || metrics.Sum("tariff_version") >= Number(cut));
+    }
+  }
+  engine().Start(coordinators_[4]);
+  RunFor(5s);
+  EXPECT_EQ(StoredBudget(), 0.5);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
+}
+
+TEST_F(CoordinatorsWithDisks, OneWithAnEmptyFolderVotesOnceItHasPolledAMajority) {
+  engine().Kill(coordinators_[4]);
+  run_.fleet().folder(coordinators_[0]).saved = nullptr;
+  Restart({coordinators_[0]});
+  RunFor(3s);
+  engine().Kill(coordinators_[3]);
+  EXPECT_NE(SetBudget(0.5), 0);
+}
+
+// Every disk goes back, and only the hosts' machines know better.
+TEST_F(CoordinatorsWithDisks, AHostServesNeitherBelowItsLastVersionNorWithoutItsLastChange) {
+  const size_t old_disk = store().versions().size();
+  const SnapshotPtr old_folder = store().newest();
+  const uint64_t lost = SetBudget(0.5);
+  RunFor(1s);
+  store().Rewind(old_disk);
+  for (const NodeId node : AllNodes()) engine().Kill(node);
+  for (const NodeId node : coordinators_) run_.fleet().folder(node).saved = old_folder;
+  for (const NodeId node : AllNodes()) engine().Start(node);
+  RunFor(3s);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0);
+  for (const NodeId host : All(Kind::kHost)) engine().Kill(host);
+  RunFor(2s);
+  for (int step = 0; Number(store().newest()->version()) < lost + 10; ++step)
+    ASSERT_NE(SetBudget(0.9 - step * 0.001), 0);
+  for (const NodeId host : All(Kind::kHost)) engine().Start(host);
+  RunFor(8s);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0);
+  EXPECT_THAT(StatusAt(coordinators_[0]).store_awaits(), HasSubstr("only hosts such as"));
+  ASSERT_TRUE(RestoreCopy(store().newest()->version()).has_changed());
+  RunFor(8s);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
 }
 
 class DisksInTurmoil : public CoordinatorsWithDisks, public testing::WithParamInterface<int> {};

@@ -13,7 +13,8 @@ using namespace std::chrono_literals;
 using lab::NodeId;
 using Kind = lab::Node::Kind;
 
-// Two simulated regions under load, with two coordinators each.
+// Two simulated regions under load, with two coordinators each and a fifth at a third site. A coordinator
+// that restarts has an empty folder, unless a test says otherwise.
 class SmallFleet : public testing::Test {
  protected:
   explicit SmallFleet(const std::string& settings = "", const lab::sim::Options& options = Options(),
@@ -32,6 +33,7 @@ class SmallFleet : public testing::Test {
   static lab::sim::Options Options() {
     lab::sim::Options options;
     options.score = false;
+    options.folders_last = false;
     return options;
   }
 
@@ -55,6 +57,16 @@ class SmallFleet : public testing::Test {
   void Restart(const std::vector<NodeId>& nodes) {
     for (const NodeId node : nodes) engine().Kill(node);
     for (const NodeId node : nodes) engine().Start(node);
+  }
+
+  // The coordinators among `nodes` will come back with the folders that they had when the store had so many
+  // versions. Unlike an empty folder, an old one keeps its vote.
+  void RewindFolders(const std::vector<NodeId>& nodes, size_t versions) {
+    for (const NodeId node : nodes) {
+      if (!Is(node, Kind::kCoordinator)) continue;
+      run_.fleet().folder(node).saved = store().versions().at(versions - 1);
+      run_.fleet().folder(node).lasts = true;
+    }
   }
 
   wire::AdminResponse Ask(const wire::AdminRequest& request) {

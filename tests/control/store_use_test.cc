@@ -28,7 +28,14 @@ class LoneCoordinator : public testing::Test, public Network, public Store {
   LoneCoordinator() {
     const std::string rate = "rate = 1";
     policy_ = PaperFleet(FourRegions({rate, rate, rate, rate})).snapshot().policy();
-    coordinator_ = MakeCoordinator({.name = "only", .region = "east", .first_policy = policy_}, *this, *this);
+    coordinator_ = Make({.name = "only", .region = "east", .first_policy = policy_});
+  }
+
+  // Its folder is empty, and saves at once.
+  std::unique_ptr<Coordinator> Make(CoordinatorConfig config) {
+    config.load = [](std::optional<uint64_t>) { return nullptr; };
+    config.save = [this](const SnapshotPtr&, const Callback<bool>& done) { done(now_, true); };
+    return MakeCoordinator(std::move(config), *this, *this);
   }
 
   LinkId Dial(const std::string& /*address*/) override { return {}; }
@@ -169,7 +176,7 @@ TEST_F(LoneCoordinator, AcknowledgesAChangeOnlyOnceItIsStored) {
 }
 
 TEST_F(LoneCoordinator, CountsNoColleagueOfAnotherHistoryAsHoldingAChange) {
-  coordinator_ = MakeCoordinator({.name = "only", .region = "east", .peers = {"a:1", "b:1"}}, *this, *this);
+  coordinator_ = Make({.name = "only", .region = "east", .peers = {"a:1", "b:1"}});
   coordinator_->Start(now_);
   FinishRead(At(4));
   now_ += kWarmUp;
@@ -177,6 +184,7 @@ TEST_F(LoneCoordinator, CountsNoColleagueOfAnotherHistoryAsHoldingAChange) {
   const auto colleague_holds = [&](const wire::LineageTip& tip) {
     wire::Message message;
     message.mutable_beat()->set_version(tip.version());
+    message.mutable_beat()->set_saved_version(tip.version());
     message.mutable_beat()->set_echo_us(Stamp(now_));
     *message.mutable_beat()->mutable_tip() = tip;
     coordinator_->OnMessage(now_, kLink, std::move(message));

@@ -114,7 +114,7 @@ TEST_F(Unheard, AGatewayThatThePolicyNoLongerCountsIsNotMissed) {
 
 TEST_F(Unheard, CoordinatorsThatHearNoColleagueDoNotHideTheirRegion) {
   Cut([&](NodeId a, NodeId b) {
-    return a >= coordinators_[2] && Is(a, Kind::kCoordinator) && Is(b, Kind::kCoordinator);
+    return (a == coordinators_[2] || a == coordinators_[3]) && Is(b, Kind::kCoordinator);
   });
   RunFor(2s);
   const Version change{SetBudget(0.95)};

@@ -17,6 +17,7 @@ class ByHand:
         self.ip = ip or loopback_address()
         self.store = f"{self.ip}:7430"
         self.coordinator = f"{self.ip}:7420"
+        self.coordinator_name = folder.name
         self.certs = certs or folder / "certs"
         self.wrapper: list = []  # goes before each node's command
         self._nodes: dict[str, subprocess.Popen] = {}
@@ -55,7 +56,7 @@ class ByHand:
         self.start("store", "store", "run", *place, *flags)
 
     def start_coordinator(self, *flags: object) -> None:
-        place = ["--name", self.folder.name, "--region", "local", "--listen", self.coordinator]
+        place = ["--name", self.coordinator_name, "--region", "local", "--listen", self.coordinator]
         self.start("coordinator", "coordinator", *place, "--store", self.store, *flags)
         self.await_log("coordinator", "ready\n")
 

@@ -7,6 +7,12 @@ def pytest_configure(config):
     config.addinivalue_line("markers", "faults: a slow scenario with faults on real processes")
 
 
+@pytest.fixture(autouse=True)
+def own_state_folder(tmp_path_factory, monkeypatch):
+    """Coordinators without --data must not find an earlier test's versions, or write to the user's folder."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+
+
 @pytest.fixture
 def make_fleet(tmp_path_factory):
     """Starts fleets from a scenario's text and flags for `tariff demo`."""

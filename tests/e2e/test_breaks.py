@@ -42,31 +42,38 @@ def test_a_backup_spares_a_file_with_changes_that_a_restore_gave_up(control):
     control.tariff("store", "backup", earlier)
 
 
-@pytest.fixture
-def gone_back(control):
-    """The store has an old disk, and only the folder of the stopped coordinator has a cut."""
-    folder = ["--data", control.folder / "kept"]
-    control.stop("store", "coordinator")
-    shutil.copytree(control.folder / "store", control.folder / "old", ignore=shutil.ignore_patterns("*.sock"))
-    control.start_store()
-    control.start_coordinator(*folder)
-    control.tariff("budget", 0.5, "--timeout", 60)
-    control.stop("store", "coordinator")
-    shutil.rmtree(control.folder / "store")
-    (control.folder / "old").rename(control.folder / "store")
-    control.start_store()
-    return control
+def start_of_two(fleet, number):
+    addresses = [f"{fleet.ip}:7420", f"{fleet.ip}:7421"]
+    place = ["--name", f"c{number}", "--region", "local", "--listen", addresses[number]]
+    state = ["--store", fleet.store, "--data", fleet.folder / f"c{number}", "--policy", POLICY]
+    fleet.start(f"c{number}", "coordinator", *place, "--peers", ",".join(addresses), *state)
 
 
 @pytest.fixture
-def behind(control, gone_back):
-    """The coordinator is back, but hears too few others to refill the store."""
-    folder = ["--data", control.folder / "kept"]
-    place = ["--name", control.folder.name, "--region", "local", "--listen", control.coordinator]
-    peers = ["--peers", f"{control.ip}:7421,{control.ip}:7422"]
-    control.start("coordinator", "coordinator", *place, "--store", control.store, *folder, *peers)
-    wait_for(lambda: "lost versions" in control.run("policy", "show", "--timeout", 1).stderr)
-    return control
+def gone_back(tmp_path):
+    """The store has an old disk, and only the folders of the two stopped coordinators have a cut."""
+    with closing(ByHand(tmp_path)) as fleet:
+        fleet.start_store("--new")
+        for number in (0, 1):
+            start_of_two(fleet, number)
+        fleet.tariff("budget", 0.8, "--timeout", 60)
+        fleet.stop("store")
+        shutil.copytree(tmp_path / "store", tmp_path / "old", ignore=shutil.ignore_patterns("*.sock"))
+        fleet.start_store()
+        fleet.tariff("budget", 0.5, "--timeout", 60)
+        fleet.stop("store", "c0", "c1")
+        shutil.rmtree(tmp_path / "store")
+        (tmp_path / "old").rename(tmp_path / "store")
+        fleet.start_store()
+        yield fleet
+
+
+@pytest.fixture
+def behind(gone_back):
+    """One coordinator is back, but cannot refill the store alone."""
+    start_of_two(gone_back, 0)
+    wait_for(lambda: "lost versions" in gone_back.run("policy", "show", "--timeout", 1).stderr)
+    return gone_back
 
 
 def test_no_backup_is_taken_of_a_store_that_is_behind(behind):
@@ -79,12 +86,13 @@ def test_nor_is_one_taken_without_an_operators_key(behind):
     (behind.certs / "operator.key").unlink()
     wait_for(lambda: "a backup would lack" in behind.run("store", "backup", file).stderr)
     file.unlink(missing_ok=True)
-    behind.stop("coordinator", "store")
+    behind.stop("c0", "store")
     behind.start_store()
     wait_for(lambda: behind.run("store", "status").returncode == 0)
     assert behind.run("store", "backup", file).returncode == 4 and not file.exists()
     behind.tariff("store", "backup", file, "--accept-loss")
-    behind.start_coordinator("--data", behind.folder / "kept")
+    for number in (0, 1):
+        start_of_two(behind, number)
     wait_for(lambda: behind.run("store", "backup", file).returncode == 0, "the refill")
 
 

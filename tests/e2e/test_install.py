@@ -90,13 +90,11 @@ def test_the_deployment_guide_works_with_the_package(root, tmp_path):
             variables |= {"LISTEN": f"{net}.{number}:7400", "FLAGS": "", "TARIFF_STORE_NEW": "--new"}
             start_unit(stack, root, machine, "store", tmp_path / "certs", variables)
             settings = node.replace("/etc/tariff", str(machine))
-            if number == 2:
-                settings = settings.replace(f'listen = "{net}.1', f'listen = "{net}.2')
-                settings = settings.replace(f'peers = ["{net}.2', f'peers = ["{net}.1')
-                settings = settings.replace('name = "east-0"', 'name = "east-1"')
+            settings = settings.replace(f'listen = "{net}.1', f'listen = "{net}.{number}')
+            settings = settings.replace('name = "east-0"', f'name = "east-{number - 1}"')
             (machine / "node.toml").write_text(settings)
             (machine / "policy.toml").write_text(policy)
-            for role in ROLES if number < 3 else ():
+            for role in ROLES if number < 3 else ["coordinator"]:
                 own = f"host/east/gen2/rank-{number}"
                 start_unit(stack, root, machine, role, tmp_path / "certs", {}, own)
 

@@ -48,6 +48,8 @@ def fleet(tmp_path):
     with open(Path(tempfile.gettempdir()) / f"tariff-{RECORDED_IP}-{os.getuid()}.lock", "w") as turn:
         fcntl.flock(turn, fcntl.LOCK_EX)
         with closing(ByHand(tmp_path, RECORDED_IP)) as started:
+            # The stored versions name it as the only member.
+            started.coordinator_name = "c0"
             yield started
 
 

@@ -46,7 +46,7 @@ def test_a_reboot_beside_a_lost_member_that_takes_the_coordinators_too(away):
     fleet, come_back = away
     fleet.stop("coordinator")
     come_back()
-    place = ["--name", "again", "--region", "local", "--listen", fleet.coordinator]
+    place = ["--name", fleet.coordinator_name, "--region", "local", "--listen", fleet.coordinator]
     fleet.start("coordinator", "coordinator", *place, "--store", fleet.store)
     fleet.await_log("store1", "which may hold a change")
     promise(fleet.run("budget", 0.6, "--timeout", 5).returncode == 0, "a change is stored")

@@ -43,9 +43,12 @@ def test_nodes_of_two_fleets_refuse_each_other_and_neither_store_changes(fleets)
     second.await_log("coordinator", "refused first: it is in fleet")
     assert stored(fleets) == before
 
-    # Without its store, a coordinator has only its colleague's word for which fleet it is in.
+    # Without its store and folder, a coordinator has only its colleague's word for which fleet it is in.
     first.stop("coordinator", "store")
-    first.start_coordinator("--peers", second.coordinator)
+    place = ["--name", "first", "--region", "local", "--listen", first.coordinator, "--store", first.store]
+    empty = ["--data", first.folder / "empty"]
+    first.start("coordinator", "coordinator", *place, *empty, "--peers", second.coordinator)
+    wait_for(lambda: "version" in first.run("status", "--json", "--timeout", 1).stdout, "the other's version")
     first.start_store()
     first.await_log("store", "ready\n")
     wait_for(lambda: "check --store and --peers" in first.run("budget", 0.3, "--timeout", 1).stderr)

@@ -141,7 +141,11 @@ class Adversary {
     };
     sim::Options options;
     options.parts.coordinator = [=](CoordinatorConfig config, Network& network, Store& store) {
-      if (lie && lie->alone) config.peers.clear();
+      if (lie && lie->alone) {
+        // Under one name, each takes itself for the only member.
+        config.name = "only";
+        config.peers.clear();
+      }
       return MakeCoordinator(std::move(config), through(Kind::kCoordinator, network), store);
     };
     options.parts.matcher = [=](MatcherConfig config, Network& network) {
@@ -149,7 +153,7 @@ class Adversary {
     };
     options.parts.host = [=](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
                              Ledger* ledger) {
-      config.last_version = std::make_shared<LaxMemory>();
+      config.last_version = std::make_shared<LaxMemory>(config.last_version);
       if (reboots) config.memory = std::make_shared<budget::SessionMemory>();
       return MakeHost(std::move(config), through(Kind::kHost, network), ranker, lanes, ledger);
     };
@@ -285,7 +289,7 @@ TEST(ALostCoordinator, HoldsUpNoLendingAndVouchesForNothing) {
 
 // Both matchers agree to a cut that their hosts and one coordinator never hear of. Then one restarts among
 // those.
-Adversary::Harm RestartAmongHalf(bool working_cell, const std::optional<Lie>& lie = {}) {
+Adversary::Harm RestartAmongAMinority(bool working_cell, const std::optional<Lie>& lie = {}) {
   Adversary adversary(1, 16s, lie);
   if (working_cell) adversary.AttackTheWorkingCell();
   const NodeId owner = adversary.matchers().first;
@@ -301,10 +305,10 @@ Adversary::Harm RestartAmongHalf(bool working_cell, const std::optional<Lie>& li
   return adversary.Finish();
 }
 
-TEST(PartialRead, SpendsNothingThatWasGivenAway) {
+TEST(AmongAMinority, SpendsNothingThatWasGivenAway) {
   for (const bool working_cell : {false, true})
-    EXPECT_FALSE(RestartAmongHalf(working_cell).any()) << working_cell;
-  EXPECT_TRUE(RestartAmongHalf(true, Lie{"", Kind::kMatcher, DepositForGood}).any());
+    EXPECT_FALSE(RestartAmongAMinority(working_cell).any()) << working_cell;
+  EXPECT_TRUE(RestartAmongAMinority(true, Lie{"", Kind::kMatcher, DepositForGood}).any());
 }
 
 }  // namespace

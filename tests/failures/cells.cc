@@ -1,5 +1,7 @@
 #include "failures/cells.h"
 
+#include "failures/claims.h"
+
 #include <utility>
 
 namespace tariff::lab {
@@ -29,7 +31,7 @@ sim::Options Deploying(const PolicyEdit& first, const std::shared_ptr<wire::Poli
       config.matchers = config.coordinators = {};
     return MakeHost(std::move(config), network, ranker, lanes, ledger);
   };
-  return options;
+  return SharingClaims(std::move(options));
 }
 
 }  // namespace

@@ -125,7 +125,7 @@ TEST(BeyondACut, APlannerThatDiesIsSoonReplaced) {
   const NodeId one = trial.Find(Kind::kCoordinator, 0), other = trial.Find(Kind::kCoordinator, 1);
   trial.engine().paths().SetLoss(
       [=](NodeId from, NodeId to) { return std::minmax(from, to) == std::minmax(one, other) ? 1.0 : 0.0; });
-  // By then the one that does not plan has seen a plan arrive through the store alone.
+  // By then the one that does not plan has seen a plan arrive without hearing the planner.
   trial.run().RunUntil(30s);
   const std::string last = planner();
   trial.engine().Kill(trial.run().fleet().layout().nodes[one].name == last ? one : other);

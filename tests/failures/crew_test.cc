@@ -82,7 +82,7 @@ TEST(Crew, HostsThatRestAreNeverTakenForSilent) {
   Trial trial(Script(14s, kTight, changes));
   for (Duration at = 4s; at < 13s; at += 50ms) {
     trial.run().RunUntil(at);
-    ASSERT_EQ(trial.Metric(Kind::kCoordinator, "tariff_class_live_hosts"), 2 * 48) << Seconds(at);
+    ASSERT_EQ(trial.Metric(Kind::kCoordinator, "tariff_class_live_hosts"), 3 * 48) << Seconds(at);
   }
 }
 

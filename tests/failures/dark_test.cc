@@ -38,17 +38,19 @@ TEST(InTheDark, CoordinatorsThatRestartInTurnCatchUpFromEachOther) {
   EXPECT_EQ(trial.Unanswered(17s), 0);
 }
 
-// They may have been the half that held the newest version.
-TEST(InTheDark, NodesWaitIfHalfOfTheCoordinatorsRestartTogether) {
+// They may have been the majority that held the newest version.
+TEST(InTheDark, NodesWaitIfFourOfSevenCoordinatorsRestartTogether) {
   Trial trial(Script(9s, kThreeRegions,
                      std::string(kStoreGone) + AllRestart(6) +
                          R"({ at_s = 3, for_s = 0.2, do = "kill", role = "control", fraction = 0.5 })"));
+  trial.run().RunUntil(3s);
+  Restart(trial, trial.run().fleet().layout().Find(Kind::kCoordinator).back());
   trial.run().RunUntil(8s);
   EXPECT_FALSE(trial.Serving(trial.Find(Kind::kHost)));
   EXPECT_FALSE(trial.Serving(trial.Find(Kind::kMatcher)));
 }
 
-TEST(Release, NeedsOnlyHalfOfTheCoordinators) {
+TEST(Release, NeedsOnlyFourOfSevenCoordinators) {
   Trial trial(Script(6s, kThreeRegions, R"({ at_s = 2, do = "pause", role = "control", fraction = 0.5 },
                                            { at_s = 3, do = "budget", value = 0.3 })"));
   trial.FinishAndCheck();

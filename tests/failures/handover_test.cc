@@ -14,13 +14,14 @@ class Handover : public ::testing::Test {
     scenario.seed = seed;
     sim::Options options = WithFirstPolicy([](wire::Policy& policy) { policy.set_host_budget(0.3); });
     options.parts.needs_cells = true;
+    options.folders_last = false;
     options.parts.host = [this](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
                                 Ledger* ledger) {
       if (config.number == kMoved && !matchers_.empty()) {
         config.matchers = matchers_;
         // They would lead it past matchers that are cut off.
         config.coordinators.clear();
-        if (on_new_machine_) config.last_version = std::make_shared<VersionMemory>();
+        if (other_machine_) config.last_version = other_machine_;
       }
       return MakeHost(std::move(config), network, ranker, lanes, ledger);
     };
@@ -44,7 +45,7 @@ class Handover : public ::testing::Test {
   std::vector<NodeId> FirstMatchers() { return {trial_->cell(0).matchers[0], trial_->cell(0).matchers[1]}; }
   void ForgetAllAtTheRestore() {
     down_ = FirstMatchers();
-    for (const int index : {0, 1}) down_.push_back(trial_->Find(Kind::kCoordinator, index));
+    for (const NodeId coordinator : trial_->All(Kind::kCoordinator)) down_.push_back(coordinator);
   }
   // As a backup from another history has it: the host has only ever been in the first cell, or in none.
   wire::State BackupWithoutAMove(uint32_t first_cells_hosts) {
@@ -98,11 +99,10 @@ class Handover : public ::testing::Test {
     RestartIn(0);
   }
   // Both matchers agree to a move that one coordinator and the host never hear of, and restart among those.
-  // The host then starts in each cell in turn, and in those of `elsewhere` on a new machine.
+  // The host then starts in each cell in turn, and in those of `elsewhere` on another machine.
   bool ServesAfterAForgottenMove(const std::set<int>& elsewhere) {
     Begin(25s, 400);
-    std::set<sim::MachineId> island = {trial_->Find(Kind::kCoordinator, 1), trial_->Find(Kind::kGateway),
-                                       host()};
+    std::set<sim::MachineId> island = Island();
     trial_->Partition(island);
     Wait(3s);
     ListIn(0);
@@ -114,15 +114,38 @@ class Handover : public ::testing::Test {
     trial_->Partition(island);
     trial_->Start(trial_->cell(1).matchers);
     Wait(3s);
+    EXPECT_FALSE(trial_->Serving(trial_->cell(1).matchers[0])) << "a minority answers no read";
+    return ServesOnItsReturn(island, elsewhere, std::make_shared<VersionMemory>());
+  }
+  // Its matchers miss the move too, and serve on. By the end they have only vows that name no other matcher.
+  bool ServesAfterAMissedMove(const std::set<int>& elsewhere, const std::shared_ptr<VersionMemory>& machine =
+                                                                  std::make_shared<VersionMemory>()) {
+    std::set<sim::MachineId> island = Island();
+    island.insert(trial_->cell(1).matchers.begin(), trial_->cell(1).matchers.end());
+    trial_->Partition(island);
+    Wait(3s);
+    ListIn(0);
+    Wait(20s);
     EXPECT_TRUE(trial_->Serving(trial_->cell(1).matchers[0]));
+    return ServesOnItsReturn(island, elsewhere, machine);
+  }
+  std::set<sim::MachineId> Island() {
+    return {trial_->Find(Kind::kCoordinator, 1), trial_->Find(Kind::kGateway), host()};
+  }
+  bool ServesOnItsReturn(std::set<sim::MachineId> island, const std::set<int>& elsewhere,
+                         std::shared_ptr<VersionMemory> machine) {
     for (const int cell : {0, 1}) {
-      EXPECT_TRUE(cell == 0 || trial_->Serving(host()));
       trial_->engine().Kill(host());
       cell == 0 ? void(island.erase(host())) : void(island.insert(host()));
       trial_->Partition(island);
-      on_new_machine_ = elsewhere.contains(cell);
+      other_machine_ =
+          elsewhere.contains(cell) ? std::exchange(machine, std::make_shared<VersionMemory>()) : nullptr;
       RestartIn(cell);
       Wait(3s);
+      if (cell == 1) break;
+      if (other_machine_ && !outwaits_vows_) continue;
+      if (other_machine_) Wait(2500ms);
+      EXPECT_TRUE(trial_->Serving(host()));
     }
     return trial_->Serving(host());
   }
@@ -133,7 +156,10 @@ class Handover : public ::testing::Test {
 
   static constexpr uint32_t kMoved = 2;
   std::vector<std::string> matchers_;
-  bool on_new_machine_ = false;
+  // The memory of the machine on which it next starts, if that is not its first.
+  std::shared_ptr<VersionMemory> other_machine_;
+  // It stays on another machine until it serves there.
+  bool outwaits_vows_ = true;
   // These are down during a restore.
   std::vector<NodeId> down_;
   std::optional<Reshaping> trial_;
@@ -277,7 +303,7 @@ TEST_F(Handover, AHostThatTwoHistoriesAddedToTwoCellsServesNoOlderVersion) {
   EXPECT_EQ(Reversions(), 0);
 }
 
-TEST_F(Handover, AMovedHostServesWhileHalfOfTheCoordinatorsAreDown) {
+TEST_F(Handover, AMovedHostServesWhileAMinorityOfTheCoordinatorsIsDown) {
   Begin(12s, 400);
   trial_->engine().Kill(trial_->Find(Kind::kCoordinator, 1));
   Wait(3s);
@@ -287,7 +313,7 @@ TEST_F(Handover, AMovedHostServesWhileHalfOfTheCoordinatorsAreDown) {
   EXPECT_TRUE(trial_->Serving(host()));
 }
 
-TEST_F(Handover, MatchersThatForgetAMoveOnAPartialReadLetNoRestartedHostServe) {
+TEST_F(Handover, MatchersThatForgetAMoveBehindACutLetNoRestartedHostServe) {
   EXPECT_FALSE(ServesAfterAForgottenMove({}));
   EXPECT_EQ(Reversions(), 0);
 }
@@ -298,9 +324,53 @@ TEST_F(Handover, NorOneThatStartsInANewPodEachTime) {
 }
 
 // Its own machine and its matchers see just what they would if it had been down meanwhile.
-using KnownBugOfHandovers = Handover;
-TEST_F(KnownBugOfHandovers, AHostThatRanOnAnotherMachineWithinItsVowServesAnOlderVersion) {
-  ServesAfterAForgottenMove({0});
+TEST_F(Handover, AHostThatRanOnAnotherMachineWithinItsVowServesNoOlderVersion) {
+  Begin(36s, 400);
+  outwaits_vows_ = false;
+  EXPECT_TRUE(ServesAfterAMissedMove({0}));
+  EXPECT_EQ(Reversions(), 0);
+}
+
+TEST_F(Handover, NorOneThatTookTheMoveOnItsOwnMachine) {
+  Begin(36s, 400);
+  EXPECT_FALSE(ServesAfterAMissedMove({}));
+  EXPECT_EQ(Reversions(), 0);
+}
+
+TEST_F(Handover, NorOneThatServedOnTheOtherMachine) {
+  Begin(38s, 400);
+  EXPECT_FALSE(ServesAfterAMissedMove({0}));
+  EXPECT_EQ(Reversions(), 0);
+}
+
+TEST_F(Handover, NorOneThatBothMachinesRemember) {
+  Begin(52s, 400);
+  const auto machine = other_machine_ = std::make_shared<VersionMemory>();
+  for (int start = 0; start < 2; ++start) {
+    RestartIn(1);
+    Wait(8s);
+    ASSERT_TRUE(trial_->Serving(host()));
+    other_machine_ = nullptr;
+  }
+  outwaits_vows_ = false;
+  EXPECT_TRUE(ServesAfterAMissedMove({0}, machine));
+  EXPECT_EQ(Reversions(), 0);
+}
+
+// A process that overlaps with its successor takes the claim that is raised for that one, like any other.
+using KnownBugOfOverlaps = Handover;
+TEST_F(KnownBugOfOverlaps, AVersionFallsIfBothMachinesHaveTheClaim) {
+  Begin(52s, 400);
+  const auto overlapped = other_machine_ = std::make_shared<VersionMemory>();
+  RestartIn(1);
+  Wait(8s);
+  other_machine_ = nullptr;
+  RestartIn(1);
+  Wait(8s);
+  const wire::State& newest = trial_->newest();
+  overlapped->Store(newest.fleet(), {.claim = Version{newest.host_claims().at("east")}});
+  outwaits_vows_ = false;
+  ServesAfterAMissedMove({0}, overlapped);
   KNOWN_TO_FAIL(EXPECT_EQ(Reversions(), 0));
 }
 

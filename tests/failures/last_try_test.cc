@@ -93,8 +93,11 @@ TEST(ShortDeadline, ACellThatReturnsUnderACapHasRoomForItsBaselines) {
                                     Seconds(back - 3s), " }")),
                 {{.noise = {.stalls_per_second = 0}}});
     trial.run().RunUntil(back + 450ms);
-    // The baselines take 0.17 of each host.
-    EXPECT_GT(trial.Metric(trial.Find(Kind::kHost, 0, 1), "tariff_host_allowance"), 0.2);
+    // The baselines take 0.17 of each host. Any one host may be parked.
+    double allowances = 0;
+    for (int host = 0; host < 7; ++host)
+      allowances += trial.Metric(trial.Find(Kind::kHost, host, 1), "tariff_host_allowance");
+    EXPECT_GT(allowances, 7 * 0.2);
     trial.FinishAndCheck();
     EXPECT_EQ(trial.Unanswered(4s), 0);
   }

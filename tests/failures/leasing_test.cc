@@ -1,6 +1,7 @@
 // The planner's side of leased budgets: takeovers, silent regions, and stores that go back in time.
 #include <gtest/gtest-spi.h>
 
+#include "failures/claims.h"
 #include "failures/reshaping.h"
 #include "tariff/policy/succession.h"
 
@@ -183,10 +184,12 @@ TEST(Rolls, HostsAreAdmittedSoonAfterThePlannersRegionIsLost) {
   EXPECT_TRUE(trial.run().fleet().leased_peak().Fits());
 }
 
-// The planner admits hosts of which the other coordinator never hears, and is then cut off with them.
-TEST(Rolls, NoneIsBelievedOnceThePlannerHasGoneOnWithoutAMajority) {
-  for (const int matcher : {0, 1}) {
-    Reshaping trial(Script(16s, "regions.east = { hosts = { gen2 = 8 }, rate = 300, budget = 0.4 }"));
+// The planner admits hosts of which one coordinator never hears, and is then cut off with them. The third
+// coordinator is on either side.
+TEST(Rolls, NoneIsBelievedFromACoordinatorThatTheMajorityHasLeftBehind) {
+  for (const auto& [matcher, with_third] : {std::pair(0, true), {1, true}, {0, false}, {1, false}}) {
+    Reshaping trial(Script(16s, "regions.east = { hosts = { gen2 = 8 }, rate = 300, budget = 0.4 }"),
+                    SharingClaims());
     const Layout& layout = trial.run().fleet().layout();
     std::set<sim::MachineId> island;
     for (const int host : {0, 1, 2, 3}) island.insert(trial.Find(Kind::kHost, host));
@@ -200,9 +203,11 @@ TEST(Rolls, NoneIsBelievedOnceThePlannerHasGoneOnWithoutAMajority) {
     trial.Until(8s);
     island.insert({trial.Find(Kind::kMatcher, matcher), trial.Find(Kind::kGateway),
                    trial.Find(Kind::kCoordinator, first_plans ? 0 : 1)});
+    if (with_third) island.insert(layout.Find(Kind::kCoordinator).back());
     trial.Partition(island);
     trial.Finish();
     EXPECT_TRUE(trial.run().fleet().leased_peak().Fits()) << matcher;
+    if (!with_third) continue;
     EXPECT_GT(trial.Lanes(9s, 11s), 2) << matcher;
   }
 }

@@ -31,7 +31,11 @@ class Liar : public Network {
 
 // Holds a restarted host to no version, so that the other rules are tried alone.
 struct LaxMemory final : VersionMemory {
-  std::optional<Version> Load(uint64_t /*fleet*/) const override { return Version{}; }
+  explicit LaxMemory(std::shared_ptr<VersionMemory> memory) : whole(std::move(memory)) {}
+  Remembered Load(uint64_t fleet) const override { return {.claim = whole->Load(fleet).claim}; }
+  void Store(uint64_t fleet, const Remembered& served) override { whole->Store(fleet, served); }
+
+  std::shared_ptr<VersionMemory> whole;
 };
 
 }  // namespace tariff::lab

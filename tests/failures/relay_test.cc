@@ -24,7 +24,7 @@ TEST(Relays, CarryCutsDownAndReportsUpThoughAPairIsLost) {
 }
 
 TEST(Relays, RestartedNodesCatchUpThroughThemWithoutTheStore) {
-  // With a coordinator of each region gone too, reads are partial.
+  // With a coordinator of each region gone too, a read needs all that are left.
   for (const bool half_gone : {false, true}) {
     Trial trial(Script(7s, kRelayed, R"({ at_s = 2, do = "kill", role = "store" },
                                         { at_s = 4, for_s = 0.2, do = "kill", role = "router" })"));

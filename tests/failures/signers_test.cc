@@ -3,7 +3,6 @@
 
 #include <deque>
 
-#include "control/folders.h"
 #include "failures/liar.h"
 #include "failures/trial.h"
 
@@ -60,8 +59,8 @@ class Signers : public testing::Test {
                                 Ledger* ledger) {
       return MakeHost(std::move(config), keyed_.emplace_back(network, 0, at_hosts_), ranker, lanes, ledger);
     };
-    return trial_.emplace(Script(duration, kThreeRegions, events),
-                          folders_ ? folders_->With(options) : options);
+    options.folders_last = folders_last_;
+    return trial_.emplace(Script(duration, kThreeRegions, events), options);
   }
   // Whether a host that restarts now serves within 2 s.
   bool HostComesBack(Duration now) {
@@ -80,11 +79,11 @@ class Signers : public testing::Test {
   }
 
   const std::vector<int> none_;
-  const std::vector<int> first_six_ = {1, 2, 3, 4, 5, 6};
+  const std::vector<int> first_seven_ = {1, 2, 3, 4, 5, 6, 7};
   std::vector<int> at_gateways_;
   std::vector<int> at_hosts_;
   std::deque<Keyed> keyed_;
-  std::optional<Folders> folders_;
+  bool folders_last_ = false;
   std::optional<Trial> trial_;
 };
 
@@ -110,7 +109,7 @@ TEST_F(Signers, HostsAndGatewaysMayHearOfARevocationBeforeTheirMatchers) {
 TEST_F(Signers, AHostTakesNoVersionWhoseSignersAreAllRevoked) {
   Trial& trial = Begin(8s, R"({ at_s = 2.5, do = "budget", value = 0.79 })");
   trial.run().RunUntil(2s);
-  at_hosts_ = first_six_;
+  at_hosts_ = first_seven_;
   const double before = trial.Metric(trial.Find(Kind::kHost, 1), "tariff_version");
   EXPECT_FALSE(HostComesBack(3s));
   EXPECT_EQ(trial.Metric(trial.Find(Kind::kHost, 1), "tariff_version"), before);
@@ -124,7 +123,7 @@ TEST_F(Signers, ACoordinatorThatRestartsAloneSignsTheRoutersVersionAgain) {
                               { at_s = 2, do = "kill", role = "control", region = "north" },
                               { at_s = 3, for_s = 0.5, do = "kill", role = "control", region = "east" })");
   trial.run().RunUntil(5s);
-  at_hosts_ = first_six_;
+  at_hosts_ = first_seven_;
   EXPECT_TRUE(HostComesBack(5s));
 }
 
@@ -144,28 +143,27 @@ TEST_F(Signers, ACoordinatorThatRestartsAloneSignsItThoughALaterOneWasNeverRelea
   });
   trial.run().RunUntil(5s);
   ASSERT_EQ(trial.run().fleet().store().newest()->policy().fleet_budget(), 0.99);
-  at_hosts_ = first_six_;
+  at_hosts_ = first_seven_;
   EXPECT_TRUE(HostComesBack(5s));
 }
 
 TEST_F(Signers, CoordinatorsThatAllRestartWithoutTheStoreSignTheVersionInTheirFolders) {
-  folders_.emplace();
+  folders_last_ = true;
   Trial& trial = Begin(8s, R"({ at_s = 2, do = "kill", role = "store" },
                               { at_s = 3, for_s = 0.5, do = "kill", role = "control" })");
-  folders_->Attach(trial.run());
   trial.run().RunUntil(5s);
-  at_hosts_ = first_six_;
+  at_hosts_ = first_seven_;
   EXPECT_TRUE(HostComesBack(5s));
 }
 
-// Without folders they have no version to sign, and a router's copy may be the work of the key that is being
-// revoked.
+// With empty folders they have no version to sign, and a router's copy may be the work of the key that is
+// being revoked.
 using KnownBugSigners = Signers;
 TEST_F(KnownBugSigners, CoordinatorsThatAllRestartWithoutTheStoreCannotReplaceARevokedSignature) {
   Trial& trial = Begin(8s, R"({ at_s = 2, do = "kill", role = "store" },
                               { at_s = 3, for_s = 0.5, do = "kill", role = "control" })");
   trial.run().RunUntil(5s);
-  at_hosts_ = first_six_;
+  at_hosts_ = first_seven_;
   const bool serves = HostComesBack(5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves), "serves");
 }

@@ -1,6 +1,8 @@
 // Restores that a cell, or a part of one, cannot hear of.
 #include "failures/cells.h"
+#include "failures/folders.h"
 #include "failures/known.h"
+#include "tariff/budget/terms.h"
 
 namespace tariff::lab {
 namespace {
@@ -286,6 +288,7 @@ void RestoreAndForget(Cells& trial, const wire::State& backup) {
 
 // So do the coordinators.
 void RestoreAndForgetAll(Cells& trial, const wire::State& backup) {
+  LoseFolders(trial);
   const std::vector<NodeId> coordinators = trial.All(Kind::kCoordinator);
   trial.Kill(coordinators);
   RestoreAndForget(trial, backup);
@@ -319,6 +322,37 @@ TEST(KnownBugOfSilentCells,
     EXPECT_LE(trial.MostLanes(2s, 20s), 1.05 * 3);
     KNOWN_TO_FAIL_IF(!twice, EXPECT_GT(trial.Lanes(17s, 20s), 0.9 * 3));
   }
+}
+
+// No matcher is heard when the planner claims its office, so nothing but the claim's release starts its wait.
+TEST(SilentCell, TheOthersWaitNoLongerThanALeaseAndAHoldingPeriodAfterThePlannersClaim) {
+  // For the claim to be saved and the grant to reach the hosts.
+  constexpr Duration kDelivery = 200ms;
+  int funded = 0;
+  Scenario scenario = Script(20s, kTwoBusyCells);
+  for (scenario.seed = 1; scenario.seed <= 32; ++scenario.seed) {
+    Cells trial(scenario, WithASmallSecondCell(3));
+    const wire::State backup = GrowAndCutOffTheSecondCell(trial);
+    trial.Kill(trial.cell(0).matchers);
+    Restore(trial, backup, Version{500}, 8s);
+    Restore(trial, backup, Version{1000}, 10s);
+    const auto when = [&](Duration limit, const auto& holds) {
+      while (trial.run().now() < limit && !holds()) trial.Until(trial.run().now() + 10ms);
+      return trial.run().now();
+    };
+    const Duration claimed = when(13s, [&] { return trial.newest().version() > 1000; });
+    trial.Until(13s);
+    trial.Start(trial.cell(0).matchers);
+    trial.Until(15s);
+    const Duration granted =
+        when(20s, [&] { return trial.Metric(trial.cell(0).hosts[0], "tariff_host_allowance") > 0; });
+    // The known bug above leaves them nothing on about one seed in twelve.
+    if (granted == 20s) continue;
+    ++funded;
+    EXPECT_LE(granted - claimed, budget::NoShorter(budget::kLeaseTerm) + budget::kHoldingPeriod + kDelivery)
+        << scenario.seed;
+  }
+  EXPECT_GE(funded, 24);
 }
 
 TEST(SilentCell, NorDoTheyIfNoMatcherOrCoordinatorRecallsWhatItHad) {

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "absl/strings/str_format.h"
+#include "failures/folders.h"
 #include "failures/reshaping.h"
 
 namespace tariff::lab {
@@ -36,6 +37,7 @@ void RestoreAndForget(Reshaping& trial, const wire::State& backup, Forget who) {
   }
   trial.Until(10s);
   for (const NodeId node : restarted) trial.engine().Kill(node);
+  LoseFolders(trial);
   trial.Restore(backup, Version{1000});
   trial.Until(13s);
   for (const NodeId node : restarted) trial.engine().Start(node);
@@ -215,6 +217,7 @@ TEST(SilentPart, AFleetThatRestartsWholeAtARestoreWaitsForNoMatcherOrHostThatIsG
   for (const Kind kind : {Kind::kCoordinator, Kind::kMatcher, Kind::kGateway, Kind::kHost})
     std::ranges::copy(trial.run().fleet().layout().Find(kind), std::back_inserter(nodes));
   for (const NodeId node : nodes) trial.engine().Kill(node);
+  LoseFolders(trial);
   trial.Restore(backup, Version{1000});
   for (const NodeId gone : {trial.Find(Kind::kMatcher), trial.Find(Kind::kHost)}) std::erase(nodes, gone);
   for (const NodeId node : nodes) trial.engine().Start(node);

@@ -149,7 +149,7 @@ bool ServesAfterRestart(Replayer::Lie lie, int liars, bool knows_coordinators, s
   };
   options.parts.host = [&](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
                            Ledger* ledger) {
-    if (!remembers) config.last_version = std::make_shared<LaxMemory>();
+    if (!remembers) config.last_version = std::make_shared<LaxMemory>(config.last_version);
     if (!knows_coordinators) config.coordinators.clear();
     return MakeHost(std::move(config), network, ranker, lanes, ledger);
   };

@@ -109,7 +109,7 @@ TEST_F(Signing, AReadIsProvenToEachOfItsAskersAndToNoOther) {
     const MerkleTree tree(nonces);
     wire::ReadRequest request;
     request.set_nonce(tree.root());
-    wire::ReadReply reply = AnswerRead(&coordinator_.notary, request, *coordinator_.state, /*partial=*/false);
+    wire::ReadReply reply = AnswerRead(&coordinator_.notary, request, *coordinator_.state);
     for (size_t leaf = 0; leaf < nonces.size(); ++leaf) {
       *reply.mutable_proof()->mutable_signature()->mutable_path() = tree.PathFrom(leaf);
       EXPECT_TRUE(IsProven(&matcher_.notary, nonces[leaf], reply));
@@ -122,13 +122,12 @@ TEST_F(Signing, ARouterCanNeitherAnswerAReadNorChangeTheAnswer) {
   wire::ReadRequest request;
   request.set_nonce("nonce");
   const auto passes = [&](Party& signer, const std::function<void(wire::ReadReply&)>& edit) {
-    wire::ReadReply reply = AnswerRead(&signer.notary, request, *signer.state, /*partial=*/true);
+    wire::ReadReply reply = AnswerRead(&signer.notary, request, *signer.state);
     edit(reply);
     return IsProven(&matcher_.notary, request.nonce(), reply);
   };
   EXPECT_TRUE(passes(coordinator_, [](auto& /*reply*/) {}));
   EXPECT_FALSE(passes(matcher_, [](auto& /*reply*/) {}));
-  EXPECT_FALSE(passes(coordinator_, [](auto& reply) { reply.set_partial(false); }));
   EXPECT_FALSE(passes(coordinator_, [](auto& reply) { reply.mutable_proof()->set_version(1); }));
   EXPECT_FALSE(passes(coordinator_, [](auto& reply) { reply.mutable_proof()->set_fleet(99); }));
 }

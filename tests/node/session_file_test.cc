@@ -1,7 +1,9 @@
 #include "tariff/node/host/session_file.h"
 
 #include <gtest/gtest.h>
+
 #include <unistd.h>
+#include <thread>
 
 #include <filesystem>
 #include <string>
@@ -63,15 +65,42 @@ TEST_F(SessionFiles, AreNotReadFromAFolderThatOthersCanWrite) {
 
 TEST_F(SessionFiles, AVersionGoesToTheSameHostOfTheSameFleetWhateverItsContacts) {
   HostConfig host{"east", "gen2", 0};
-  OpenVersionFile(folder_, host)->Store(/*fleet=*/1, Version{7});
+  OpenVersionFile(folder_, host)->Store(/*fleet=*/1, {.version = Version{7}});
   // A namesake on the same machine lags.
-  OpenVersionFile(folder_, host)->Store(1, Version{5});
+  OpenVersionFile(folder_, host)->Store(1, {.version = Version{5}});
   host.matchers = {"other:7100"};
-  EXPECT_EQ(OpenVersionFile(folder_, host)->Load(1), Version{7});
-  EXPECT_EQ(OpenVersionFile(folder_, host)->Load(2), std::nullopt);
-  EXPECT_EQ(OpenVersionFile(folder_, {"east", "gen2", 1})->Load(1), std::nullopt);
+  EXPECT_EQ(OpenVersionFile(folder_, host)->Load(1).version, Version{7});
+  EXPECT_EQ(OpenVersionFile(folder_, host)->Load(2).version, Version{});
+  EXPECT_EQ(OpenVersionFile(folder_, {"east", "gen2", 1})->Load(1).version, Version{});
   fs::permissions(folder_, fs::perms::others_write, fs::perm_options::add);
-  EXPECT_EQ(OpenVersionFile(folder_, host)->Load(1), std::nullopt);
+  EXPECT_EQ(OpenVersionFile(folder_, host)->Load(1).version, Version{});
+}
+
+TEST_F(SessionFiles, ALastChangeAndAClaimOutlastALaterVersionThatStatesNeither) {
+  const HostConfig host{"east", "gen2", 0};
+  wire::LineageTip tip;
+  tip.set_version(7);
+  tip.set_run(UINT64_MAX);
+  tip.set_change(6);
+  OpenVersionFile(folder_, host)->Store(1, {Version{7}, tip, Version{3}});
+  OpenVersionFile(folder_, host)->Store(1, {.version = Version{9}});
+  const Remembered remembered = OpenVersionFile(folder_, host)->Load(1);
+  EXPECT_EQ(remembered.version, Version{9});
+  EXPECT_EQ(remembered.tip.SerializeAsString(), tip.SerializeAsString());
+  EXPECT_EQ(remembered.claim, Version{3});
+}
+
+TEST_F(SessionFiles, AHostThatLagsNeverLowersTheVersionThatAnotherWritesAtTheSameTime) {
+  const HostConfig host{"east", "gen2", 0};
+  const std::jthread lagging([&](const std::stop_token& stop) {
+    const std::shared_ptr<VersionMemory> memory = OpenVersionFile(folder_, host);
+    while (!stop.stop_requested()) memory->Store(1, {.version = Version{1}});
+  });
+  const std::shared_ptr<VersionMemory> memory = OpenVersionFile(folder_, host);
+  for (uint64_t number = 2; number < 2000; ++number) {
+    memory->Store(1, {.version = Version{number}});
+    ASSERT_EQ(memory->Load(1).version, Version{number});
+  }
 }
 
 }  // namespace

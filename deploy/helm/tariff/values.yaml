@@ -36,8 +36,9 @@ store:
   storageClass: ""
   resources: {requests: {cpu: 500m, memory: 512Mi}}
 coordinator:
+  # A change needs a majority of the whole fleet's, so two regions need one more at a third site.
   replicas: 3
-  # HOST:PORT of each coordinator of the other regions.
+  # HOST:PORT of each coordinator of the other regions, and of that site.
   otherRegions: []
   # Of each one's volume. The class is the store's if it is empty.
   size: 1Gi

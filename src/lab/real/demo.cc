@@ -91,7 +91,7 @@ absl::Status Describe(const Fleet& fleet, const std::filesystem::path& path) {
     const Node& node = launch.layout.nodes[id];
     nodes.push_back({{"name", node.name},
                      {"kind", KindName(node.kind)},
-                     {"region", launch.scenario.regions[node.region].name},
+                     {"region", launch.scenario.SiteName(node.region)},
                      {"cell", node.cell < 0 ? "" : launch.layout.cells[node.cell].name},
                      {"address", node.address},
                      {"http", launch.placement.sites[id].http},

@@ -155,10 +155,10 @@ absl::Status Fleet::CheckAlive() {
   return absl::OkStatus();
 }
 
-// Only store members have a disk. Each is frozen meanwhile, so the copy is what a crash would have left.
+// Each is frozen meanwhile, so the copy is what a crash would have left.
 absl::Status Fleet::SaveDisks() {
   for (const NodeId node : nodes_) {
-    if (About(node).kind != Node::Kind::kStore) continue;
+    if (!About(node).HasDisk()) continue;
     processes_[node].Signal(SIGSTOP);
     const absl::Status copied = CopyDisk(launch_.Disk(node), launch_.OldDisk(node));
     processes_[node].Signal(SIGCONT);
@@ -168,7 +168,7 @@ absl::Status Fleet::SaveDisks() {
 }
 
 absl::Status Fleet::SwapDisk(NodeId node, Event::Disk disk) {
-  if (disk == Event::Disk::kKept || About(node).kind != Node::Kind::kStore) return absl::OkStatus();
+  if (disk == Event::Disk::kKept || !About(node).HasDisk()) return absl::OkStatus();
   std::error_code error;
   fs::remove_all(launch_.Disk(node), error);
   if (error)

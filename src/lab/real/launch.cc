@@ -64,7 +64,7 @@ void AddHost(const Launch& launch, NodeId id, Words& words) {
 void AddParticulars(const Launch& launch, NodeId id, Words& words) {
   const Layout& layout = launch.layout;
   const Node& node = layout.nodes[id];
-  words.Add("--region", launch.scenario.regions[node.region].name);
+  words.Add("--region", launch.scenario.SiteName(node.region));
   if (node.IsRouter() || node.kind == Node::Kind::kRelay) words.Add("--coordinators", layout.UplinksOf(id));
   if (node.kind == Node::Kind::kHost) {
     AddHost(launch, id, words);
@@ -88,6 +88,7 @@ void AddParticulars(const Launch& launch, NodeId id, Words& words) {
     words.Add("--peers", layout.PeersOf(id));
     words.Add("--store", layout.Addresses(layout.Find(Node::Kind::kStore)));
     words.Add("--policy", launch.Policy());
+    words.Add("--data", launch.Disk(id));
   }
 }
 

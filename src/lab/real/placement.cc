@@ -196,6 +196,10 @@ Placement Place(const Scenario& scenario, const Layout& layout, std::vector<Mach
     const Rack callers(placement.machines, r, /*callers_only=*/true);
     PlaceLoad(scenario, r, callers.size() > 0 ? callers : rack, placement.loads);
   }
+  // The machines are all in regions, so the tiebreaker borrows the last one's.
+  const Rack last(placement.machines, scenario.region_count() - 1);
+  for (const NodeId id : layout.Find(Node::Kind::kCoordinator, scenario.tiebreaker_site()))
+    sites[id].machine = last.At(last.size() - 1, last.size());
   for (const NodeId users : layout.users) sites[users].machine = self;
   for (Site& site : sites) site.ip = placement.machines[site.machine].ip;
   return placement;

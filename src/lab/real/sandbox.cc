@@ -51,7 +51,7 @@ absl::StatusOr<Descriptor> NewNetwork() {
 }
 
 absl::Status Address(const Layout& layout, Placement& placement) {
-  std::vector<int> counts(layout.users.size());
+  std::vector<int> counts(layout.users.size() + 1);
   for (NodeId id = 0; id < layout.size(); ++id) {
     const Node& node = layout.nodes[id];
     const bool is_store = node.kind == Node::Kind::kStore;
@@ -117,7 +117,7 @@ absl::Status Sandbox::Wire(const Layout& layout, Placement& placement) {
 absl::Status Sandbox::Delay(const Scenario& scenario) {
   const auto one_way = [&](int a, int b) { return (scenario.RoundTrip(a, b) + Duration(1)) / 2; };
   std::vector<Duration> delays;
-  for (int a = 0; a < scenario.region_count(); ++a) {
+  for (int a = 0; a <= scenario.tiebreaker_site(); ++a) {
     for (int b = 0; b < a; ++b) {
       if (one_way(a, b) > Duration::zero() && std::ranges::count(delays, one_way(a, b)) == 0)
         delays.push_back(one_way(a, b));
@@ -127,10 +127,10 @@ absl::Status Sandbox::Delay(const Scenario& scenario) {
   if (!line.ok()) return line.status();
   delay_line_ = *std::move(line);
   std::string rules = "*raw\n:DELAY - [0:0]\n-A PREROUTING -j DELAY\n-A OUTPUT ! -o lo -j DELAY\n";
-  for (int r = 0; r < scenario.region_count(); ++r)
+  for (int r = 0; r <= scenario.tiebreaker_site(); ++r)
     rules += fmt::format("-A DELAY -s 10.{0}.0.0/16 -d 10.{0}.0.0/16 -j ACCEPT\n", r);
-  for (int a = 0; a < scenario.region_count(); ++a) {
-    for (int b = 0; b < scenario.region_count(); ++b) {
+  for (int a = 0; a <= scenario.tiebreaker_site(); ++a) {
+    for (int b = 0; b <= scenario.tiebreaker_site(); ++b) {
       if (one_way(a, b) == Duration::zero()) continue;
       rules += fmt::format("-A DELAY -s 10.{}.0.0/16 -d 10.{}.0.0/16 -j NFQUEUE --queue-balance {}\n", a, b,
                            delay_line_->Queues(std::ranges::find(delays, one_way(a, b)) - delays.begin()));

@@ -19,8 +19,9 @@ MachineId Engine::Add(MachineSpec spec) {
   const auto node = static_cast<MachineId>(machines_.size());
   paths_.Place(node, spec.site, spec.rack, spec.address);
   scheduler_.Place(spec.rack);
+  const uint64_t seed = spec.seed ? *spec.seed : seeds_.Next();
   machines_.push_back(
-      std::make_unique<Machine>(Port(node, scheduler_, paths_, seeds_.Next()), std::move(spec), noise_));
+      std::make_unique<Machine>(Port(node, scheduler_, paths_, seed), std::move(spec), noise_));
   return node;
 }
 

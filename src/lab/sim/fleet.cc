@@ -34,16 +34,19 @@ Fleet::Fleet(const Scenario& scenario, FleetOptions options)
   for (int hardware = 0; hardware < scenario.class_count(); ++hardware)
     rankers_.emplace_back(mode, scenario.HardwareOf(hardware));
   if (options_.edit_policy) options_.edit_policy(first_policy_);
-  for (int region = 0; region < scenario.region_count(); ++region) {
+  for (int region = 0; region <= scenario.tiebreaker_site(); ++region) {
     for (int other = 0; other < region; ++other) {
       engine_.paths().SetRoundTrip(region, other, room_.BetweenSites(scenario.RoundTrip(region, other)));
     }
   }
   for (const NodeId gateway : layout_.Find(Node::Kind::kGateway))
     models_.try_emplace(gateway, scenario.estimate_noise);
+  for (const NodeId coordinator : layout_.Find(Node::Kind::kCoordinator))
+    folders_[coordinator].lasts = options_.folders_last;
   for (NodeId node = 0; node < layout_.size(); ++node) {
     MachineSpec spec = SpecOf(layout_.nodes[node]);
     room_.Equip(layout_.nodes[node], spec);
+    if (layout_.nodes[node].region == scenario.tiebreaker_site()) spec.seed = layout_.nodes[node].seed;
     if (const Node& it = layout_.nodes[node]; options_.meter_control && it.kind < Node::Kind::kHost)
       spec.meter = std::make_shared<ControlMeter>(/*timed=*/!it.IsRouter());
     AddBeside(node, std::move(spec));
@@ -93,8 +96,13 @@ MachineSpec Fleet::SpecOf(const Node& node) {
       return process(Kind::kHost, &Fleet::BootHost);
     case Node::Kind::kOperators:
       return {.credential = {Kind::kOperator, node.name}, .noisy = false, .boot = [this](Machine& machine) {
-                return std::make_shared<Operators>(machine.network(),
-                                                   layout_.Addresses(layout_.Find(Node::Kind::kCoordinator)));
+                // Operators are given the regions' coordinators. The tiebreaker is far from all that they
+                // change.
+                std::vector<NodeId> asked = layout_.Find(Node::Kind::kCoordinator);
+                std::erase_if(asked, [this](NodeId one) {
+                  return layout_.nodes[one].region == scenario_.tiebreaker_site();
+                });
+                return std::make_shared<Operators>(machine.network(), layout_.Addresses(asked));
               }};
     default:
       return {};
@@ -105,12 +113,13 @@ std::shared_ptr<Role> Fleet::BootCoordinator(NodeId id, Machine& machine) {
   const Node& node = layout_.nodes[id];
   CoordinatorConfig config;
   config.name = node.name;
-  config.region = scenario_.regions[node.region].name;
+  config.region = scenario_.SiteName(node.region);
   config.peers = layout_.PeersOf(id);
   config.first_policy = first_policy_;
   // Like a daemon, a restarted one cannot know whether the fleet is new, and brings an identity of its own.
   if (machine.life() > 1) config.new_fleet = uint64_t{machine.life()} << 32 | static_cast<uint32_t>(id);
   config.seed = machine.random().Next();
+  folder(id).Attach(machine, config);
   std::unique_ptr<Store> store = store_->Connect(machine);
   std::unique_ptr<Role> role = parts().coordinator(std::move(config), machine.network(), *store);
   return Owning(std::move(role), std::move(store));
@@ -193,7 +202,7 @@ void Fleet::Carry(const Moment& moment, const Action& action) {
     case Action::Kind::kKill:
       return engine_.Kill(action.node);
     case Action::Kind::kStart:
-      // No other process keeps anything on its disk.
+      if (folders_.contains(action.node)) folder(action.node).Swap(action.disk);
       if (layout_.nodes[action.node].kind == Node::Kind::kStore && action.disk != Event::Disk::kKept) {
         store_->LoseDisk(action.node);
       }

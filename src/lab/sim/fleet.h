@@ -10,6 +10,7 @@
 #include "lab/layout.h"
 #include "lab/parts.h"
 #include "lab/sim/engine.h"
+#include "lab/sim/folder.h"
 #include "lab/sim/lease_watch.h"
 #include "lab/sim/machine_room.h"
 #include "lab/sim/metrics.h"
@@ -28,6 +29,8 @@ struct FleetOptions {
   std::function<void(wire::Policy&)> edit_policy{};
   // Without scoring, answers have no items. Everything else is the same, and runs are faster.
   bool score = true;
+  // Without this, every coordinator comes back with an empty folder.
+  bool folders_last = true;
   // For ControlLoad. Runs are a little slower.
   bool meter_control = false;
   // If set, these stand between each process and Fennel's own, which they are given. Lanes need the
@@ -57,6 +60,9 @@ class Fleet {
   const Faults& faults() const { return faults_; }
   const Parts& parts() const { return options_.parts; }
   StoreCluster& store() { return *store_; }
+  Folder& folder(NodeId coordinator) { return folders_.at(coordinator); }
+  // As a reboot does. The host's next process remembers no version.
+  void ClearMemory(NodeId host) { last_versions_.erase(host); }
   Instant start() const { return start_; }
   // As far as rows have been moved.
   const LeaseWatch::Peak& leased_peak() const { return leases_.peak(); }
@@ -93,6 +99,7 @@ class Fleet {
   std::deque<RowBuffer> rows_;                                    // by machine
   std::vector<std::shared_ptr<budget::SessionMemory>> sessions_;  // by machine
   std::map<NodeId, std::shared_ptr<VersionMemory>> last_versions_;
+  std::map<NodeId, Folder> folders_;
   std::vector<NodeId> places_;  // by machine; -1 for none
   Instant start_{0};
   LeaseWatch leases_;

@@ -42,6 +42,8 @@ struct MachineSpec {
   double weight = 1;  // its claim on them
   ByChore costs = kRouterCosts;
   std::shared_ptr<ControlMeter> meter{};
+  // In place of the engine's next, so that adding this machine changes no other's.
+  std::optional<uint64_t> seed{};
   // Makes the process, at each start. If empty, the machine only runs tasks.
   std::function<std::shared_ptr<Role>(Machine&)> boot{};
 };

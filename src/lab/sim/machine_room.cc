@@ -38,6 +38,8 @@ int Spread(const Scenario& scenario, Layout& layout) {
     }
     first += count;
   }
+  for (const NodeId id : layout.Find(Node::Kind::kCoordinator, scenario.tiebreaker_site()))
+    layout.nodes[id].machine = first++;
   return first;
 }
 

@@ -55,7 +55,8 @@ class Paths {
   Duration in_rack_;
   Duration between_racks_;
   std::vector<Spot> spots_;
-  std::array<std::array<Duration, kMaxRegions>, kMaxRegions> one_way_{};
+  // One more site than regions, for the tiebreaker.
+  std::array<std::array<Duration, kMaxRegions + 1>, kMaxRegions + 1> one_way_{};
   absl::flat_hash_map<std::string, MachineId> addresses_;
   LossRule loss_;
   DelayRule delay_;

@@ -70,7 +70,9 @@ std::string Obstacle(const Status& status) {
   if (status.store_behind()) return "; THE STORE HAS LOST VERSIONS, and " + status.store_awaits();
   if (!status.store_write_error().empty())
     return "; THE STORE TAKES NO WRITES (" + status.store_write_error() + ")";
-  return status.hears_too_few() ? "; it HEARS TOO FEW COORDINATORS for any plan or change" : "";
+  return status.hears_too_few()
+             ? "; it HEARS TOO FEW COORDINATORS for any plan or change: " + status.majority_awaits()
+             : "";
 }
 
 std::string DescribeTraffic(const Status& status) {

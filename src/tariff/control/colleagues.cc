@@ -50,19 +50,24 @@ const Peer* Colleagues::WayToPlanner(Time now) const {
   return way;
 }
 
-Election::Hearing Colleagues::Listen(Time now) const {
+Election::Hearing Colleagues::Listen(Time now, const Members& members) const {
   Election::Hearing hearing;
   hearing.planner = HearsPlanner(now);
-  hearing.all_peers = mesh_.self().peers_size() + 1;
+  hearing.all_peers = static_cast<int>(members.size());
   const bool hears_routers = std::ranges::any_of(mesh_.peers(), [](const Peer* peer) {
     return peer->Is(wire::Hello::MATCHER) || peer->Is(wire::Hello::RELAY);
   });
   hearing.peers = hears_routers ? 1 : 0;
+  // One at a third site has no routers, and every lease would travel there and back. So its turn comes last.
+  const auto rank = [&](const std::string& name, const std::string& region) {
+    return std::pair<bool, std::string_view>(!mesh_.snapshot()->FindRegion(region), name);
+  };
   for (const auto& [name, colleague] : by_name_) {
     if (now - colleague.heard_at >= kHeardWithin) continue;
     ++hearing.peers;
     if (!colleague.heard_planner.empty() && colleague.heard_planner == planner()) hearing.planner = true;
-    if (colleague.able && name < mesh_.self().name()) ++hearing.ahead;
+    if (colleague.able && rank(name, colleague.region) < rank(mesh_.self().name(), mesh_.self().region()))
+      ++hearing.ahead;
   }
   return hearing;
 }
@@ -73,11 +78,18 @@ bool Colleagues::AreChanging(Time now) const {
   });
 }
 
-void Colleagues::Fill(Time now, size_t others, FleetView& view) const {
-  for (const auto& [name, colleague] : by_name_)
-    view.coordinators.push_back({name, colleague.region, colleague.version, now - colleague.heard_at});
+void Colleagues::Fill(Time now, const Members& members, FleetView& view) const {
+  for (const auto& [name, colleague] : by_name_) {
+    if (members.Has(name) || now - colleague.heard_at < kHeardWithin)
+      view.coordinators.push_back({name, colleague.region, colleague.version, now - colleague.heard_at});
+  }
+  const Members::Names known = members.Current();
+  for (const auto& [name, region] : known) {
+    if (name != mesh_.self().name() && !by_name_.contains(name))
+      view.coordinators.push_back({name, region, Version{}, Duration::max()});
+  }
   for (const std::string& address : mesh_.self().peers()) {
-    if (view.coordinators.size() < others && !met_.contains(address))
+    if (known.size() < members.size() && !met_.contains(address))
       view.coordinators.push_back({address, mesh_.self().region(), Version{}, Duration::max()});
   }
 }

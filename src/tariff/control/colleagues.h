@@ -5,6 +5,7 @@
 
 #include "tariff/admin/status.h"
 #include "tariff/control/election.h"
+#include "tariff/control/members.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -25,11 +26,11 @@ class Colleagues {
   bool HearsPlanner(Time now) const;
   // A link to that one or, across a cut, to a colleague that hears it. May be null.
   const Peer* WayToPlanner(Time now) const;
-  Election::Hearing Listen(Time now) const;
+  Election::Hearing Listen(Time now, const Members& members) const;
   // Whether any is storing an operator's change.
   bool AreChanging(Time now) const;
-  // Up to so many `others` in all, it also names the addresses that have never answered.
-  void Fill(Time now, size_t others, FleetView& view) const;
+  // It also names the members that it has never heard, or the addresses while the version names none.
+  void Fill(Time now, const Members& members, FleetView& view) const;
 
  private:
   struct Colleague {

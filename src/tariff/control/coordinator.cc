@@ -34,7 +34,7 @@ MeshCoordinator::MeshCoordinator(CoordinatorConfig config, Network& network, Sto
            [this](Time now, const SnapshotPtr& first) { TakeUpSaved(now, first); },
            [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); },
            [this] { return quorum_.released(); }, [this](Time now) { return TimeOfDay(now).latest_ms(); }}),
-      quorum_(*this, network, config_.name, config_.region, config_.peers.size()),
+      quorum_(*this, network),
       learning_(*this, store, config_.name, config_.learning),
       desk_(network, store, store_, quorum_, learning_, reports_),
       ahead_(store_),
@@ -140,6 +140,7 @@ void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, wire::Messa
   if (peer.hello.name() == config_.name || !message.has_control()) return;
   const wire::Control& control = message.control();
   clock_.Hear(now, control);
+  ahead_.Hear(now, control);
   desk_.turns().OnColleague(now, control.turn());
   for (const wire::GatewayReport& report : control.gateways()) File(now, report);
   for (const std::string& report : control.cells()) FileEncoded(now, report);
@@ -164,11 +165,16 @@ void MeshCoordinator::OnVersion(Time now) {
   election_.OnVersion(now, *snapshot());
   const uint64_t change = snapshot()->state().change().version();
   if (std::exchange(change_version_, change) != change) changed_at_ = now;
+  // The folder may be that of a former fleet.
+  if (in_folder_ && in_folder_->state().fleet() != self().fleet() && !config_.load(self().fleet()))
+    quorum_.Start(started_at_, /*blank=*/true);
   in_folder_ = nullptr;
-  Save();
   if (changed_at_ == now && ChangeMayIdleLanes(now)) tick_at_ = now;
   stages_.Adopt(snapshot());
+  // What makes a whole fleet at once has given every coordinator the first policy, so it cannot be lost.
+  if (config_.KnowsFleetIsNew() && version() == Version{1}) quorum_.NoteReleased(snapshot());
   quorum_.OnVersion(now);
+  Save();
   leasing_.Tick(now);
   if (IsPlan(snapshot()->state())) desk_.OnVersion(now);
 }
@@ -240,10 +246,11 @@ void MeshCoordinator::OnPeerState(Time now, SnapshotPtr state) {
 
 // One at a time. After a failure, the next round tries again.
 void MeshCoordinator::Save() {
-  if (!config_.save || quorum_.saved() == version() || std::exchange(saving_, true)) return;
-  config_.save(snapshot(), [this, number = version()](Time at, bool saved) {
+  const SnapshotPtr unsaved = quorum_.Unsaved();
+  if (!unsaved || std::exchange(saving_, true)) return;
+  config_.save(unsaved, [this, number = unsaved->version()](Time at, bool saved) {
     saving_ = false;
-    if (!saved) return;
+    if (!saved) return quorum_.OnSaveFailed(at);
     quorum_.OnSaved(at, number);
     Save();
   });
@@ -262,8 +269,7 @@ void MeshCoordinator::TakeUpSavedForRouters(Time now) {
 
 // It then acts as if it had never been restarted.
 void MeshCoordinator::TakeUpSaved(Time now, const SnapshotPtr& first) {
-  const SnapshotPtr saved =
-      config_.load ? config_.load(first ? std::optional(first->state().fleet()) : std::nullopt) : nullptr;
+  const SnapshotPtr saved = config_.load(first ? std::optional(first->state().fleet()) : std::nullopt);
   if (saved && (!first || SurelyLacks(first->state(), TipOf(saved->state())))) Adopt(now, saved);
 }
 

@@ -16,7 +16,7 @@ namespace tariff {
 struct CoordinatorConfig {
   std::string name;
   std::string region;
-  // HOST:PORT of every other coordinator in the fleet.
+  // HOST:PORT of every other coordinator in the fleet. It may list itself too.
   std::vector<std::string> peers;
   // Valid. Becomes version 1 if the store is empty.
   std::optional<wire::Policy> first_policy;
@@ -29,10 +29,13 @@ struct CoordinatorConfig {
   std::function<int64_t()> unix_ms{};
   // How the learner's rounds and the planner's large solutions run. A daemon gives them threads.
   std::launch learning = std::launch::deferred;
-  // If it has a folder. `save` tells later, on the role's thread, whether it has succeeded. `load` gives the
-  // last saved version of a fleet, or of the last fleet, or null.
+  // Its folder; both are required. `save` tells later, on the role's thread, whether it has succeeded. `load`
+  // gives the last saved version of a fleet, or of the last fleet, or null.
   std::function<void(const SnapshotPtr&, const Store::Callback<bool>&)> save{};
   std::function<SnapshotPtr(std::optional<uint64_t> fleet)> load{};
+
+  // Only what makes a whole fleet at once, and so knows it to be new, leaves the identity as it is.
+  bool KnowsFleetIsNew() const { return new_fleet == 1; }
 };
 
 // Passes versions down, sums reports up, answers operators, and plans while it is the elected one.
@@ -40,6 +43,8 @@ class Coordinator : public virtual Role {
  public:
   // Empty but for the coordinator's name until it knows a version.
   virtual wire::FleetStatus Status(Time now) const = 0;
+  // What keeps it from taking changes, for its log. Empty if nothing does.
+  virtual std::string Trouble() const { return ""; }
 };
 
 // `store` must run no callback once the coordinator is gone.

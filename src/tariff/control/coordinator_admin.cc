@@ -1,4 +1,6 @@
 // Operators' commands, status and metrics.
+#include <algorithm>
+#include <set>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
@@ -11,6 +13,21 @@
 #include "tariff/control/mesh_coordinator.h"
 
 namespace tariff {
+namespace {
+
+// A standby's report alone would make its region seem to have no hosts.
+bool HearsAllWorkingMatchers(const Snapshot& snapshot, const std::vector<const wire::CellReport*>& reports) {
+  std::set<std::string_view> heard;
+  for (const wire::CellReport* report : reports) heard.insert(report->matcher());
+  const auto is_idle_or_heard = [&](const wire::Census::Matcher& matcher) {
+    return matcher.lanes() == 0 || heard.contains(matcher.name());
+  };
+  return std::ranges::all_of(snapshot.state().census(), [&](const wire::Census& row) {
+    return std::ranges::all_of(row.matchers(), is_idle_or_heard);
+  });
+}
+
+}  // namespace
 
 void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& caller,
                                       wire::Message&& message) {
@@ -40,7 +57,8 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
   // cut would also leave nothing to the matchers that have yet to report.
   if ((request.has_change() || request.has_restore()) && snapshot() &&
       now < std::max(warm_at_, first_version_at_ + kWarmUp) &&
-      (now < warm_at_ - kWarmUp + kHeardWithin || ShareHeard(now) < 1))
+      (now < warm_at_ - kWarmUp + kHeardWithin || ShareHeard(now) < 1 ||
+       !HearsAllWorkingMatchers(*snapshot(), reports_.Matchers(now))))
     return fail(absl::UnavailableError("the coordinator has yet to hear every region"));
   if (request.has_restore()) return Restore(now, link, caller.name, request);
   const bool was_changing = desk_.changing();
@@ -105,11 +123,12 @@ wire::FleetStatus MeshCoordinator::Status(Time now, const std::string& product) 
   view.reaches_store = store_.Reachable(now);
   view.change_age = now - changed_at_;
   reports_.Fill(now, view);
-  colleagues_.Fill(now, quorum_.others(), view);
+  colleagues_.Fill(now, quorum_.members(), view);
   ahead_.Fill(view);
   wire::FleetStatus status = MakeStatus(*snapshot(), view);
   status.set_store_write_error(store_.write_error());
   status.set_hears_too_few(!quorum_.CanRelease(now));
+  if (status.hears_too_few()) status.set_majority_awaits(quorum_.Shortfall(now));
   status.set_store_awaits(refill_.Awaited());
   if (status.store_awaits().empty()) status.set_store_awaits(lost_hosts_.Awaited());
   status.set_store_behind(!status.store_awaits().empty());

@@ -5,6 +5,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/change.h"
 #include "tariff/admin/power_caps.h"
+#include "tariff/control/host_claims.h"
 #include "tariff/control/mesh_coordinator.h"
 
 namespace tariff {
@@ -12,11 +13,13 @@ namespace {
 
 // Plans wait for operators' changes, but a stream of changes must not stop them for good.
 constexpr Duration kLongestYield = FromMillis(2000);
+// Hosts that start one after another share a version for their claims.
+constexpr Duration kClaimsPeriod = FromMillis(1000);
 
 }  // namespace
 
 void MeshCoordinator::Govern(Time now) {
-  Election::Hearing hearing = colleagues_.Listen(now);
+  Election::Hearing hearing = colleagues_.Listen(now, quorum_.members());
   hearing.planner = hearing.planner || IsPlanner();
   // Its predecessor planned, and the others will wait for it.
   if (!IsPlanner() && snapshot()->plan().planner() == config_.name)
@@ -38,6 +41,16 @@ void MeshCoordinator::Govern(Time now) {
   if (auto census = leasing_.ProposeCensus(now, next.has_value())) {
     if (!next) next = NextVersion();
     *next->mutable_census() = *std::move(census);
+  }
+  if (const auto members = now < warm_at_ ? std::nullopt : quorum_.NextMembers(now)) {
+    if (!next) next = NextVersion();
+    NameMembers(*members, *next);
+  }
+  if (next || now >= std::max(warm_at_, published_at_ + kClaimsPeriod)) {
+    for (const std::string& region : RegionsThatWantClaims(now, *snapshot(), reports_)) {
+      if (!next) next = NextVersion();
+      (*next->mutable_host_claims())[region] = next->version();
+    }
   }
   if (next) Publish(now, *std::move(next), hearing);
 }
@@ -92,7 +105,6 @@ void MeshCoordinator::Publish(Time now, wire::State next, const Election::Hearin
   rolls_.Sign(now, next);
   if (now - changed_at_ > budget::kFloorTerm) next.mutable_plan()->clear_former_deadline_ms();
   next.mutable_plan()->set_planner_peers(hearing.peers);
-  quorum_.NoteMembers(next);
   writing_ = true;
   unopposed_at_ = now;
   store_.Swap(now, version(), std::move(next), [this](Time at, const absl::Status& status) {

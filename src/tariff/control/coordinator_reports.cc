@@ -86,6 +86,7 @@ void MeshCoordinator::Share(Time now, Audience audience) {
   control.set_changing(shared_changing_ || (snapshot() && store_.Behind() >= version()));
   control.set_turn(desk_.turns().Given(now));
   clock_.Tell(now, quorum_.others(), control);
+  ahead_.Tell(control);
   const bool to_all = audience == Audience::kAll || (planner.empty() && !IsPlanner()) || peers().empty();
   if (to_all) told_all_at_ = now;
   wire::Message for_others;
@@ -95,6 +96,7 @@ void MeshCoordinator::Share(Time now, Audience audience) {
   only_planner_has_.clear_changing();
   only_planner_has_.clear_turn();
   only_planner_has_.clear_clocks();
+  only_planner_has_.clear_ahead();
   *control.mutable_demand() = std::move(sums);
   if (planner.empty() && !IsPlanner()) *for_others.mutable_control()->mutable_demand() = control.demand();
   std::vector<std::string> told = {config_.name};

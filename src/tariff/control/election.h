@@ -18,7 +18,7 @@ class Election {
     // since a planner that hears none of them can lease nothing.
     int peers = 0;
     int all_peers = 0;
-    // How many of those that it hears are able to plan and come before it by name.
+    // How many of those that it hears are able to plan and come before it.
     int ahead = 0;
   };
 

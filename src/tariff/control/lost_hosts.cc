@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/control/store_link.h"
 #include "tariff/policy/lineage.h"
 
 namespace tariff {
@@ -34,6 +35,15 @@ std::vector<wire::LineageTip> LostHosts::Tips() const {
 std::optional<wire::State> LostHosts::Propose(Time now) const {
   const wire::State& own = mesh_.snapshot()->state();
   std::optional<wire::State> next;
+  // A host that remembers lost plans waits for a higher number, and no plan comes while none serves.
+  for (const wire::CellReport* report : reports_.Matchers(now)) {
+    const uint64_t remembered = report->claim_above();
+    if (remembered > own.version() && remembered - own.version() < kLostVersions &&
+        report->version() == own.version()) {
+      next.emplace(own).set_version(remembered + 1);
+      return next;
+    }
+  }
   for (const wire::LineageTip& tip : mesh_.lost_tips()) {
     if (!SurelyLacksChange(own, tip)) continue;
     FleetView view;

@@ -18,8 +18,8 @@ class LostHosts {
 
   // The changes that hosts are known to hold or to have held, and that the coordinator's version lacks.
   std::vector<wire::LineageTip> Tips() const;
-  // The next version, if it has names to add. If that can be stored, the hosts were not just ahead of the
-  // coordinator.
+  // The next version, if it has names to add, or a number to pass. If that can be stored, the hosts were not
+  // just ahead of the coordinator.
   std::optional<wire::State> Propose(Time now) const;
   // In words for an operator. Empty if no host is listed.
   std::string Awaited() const;

@@ -35,13 +35,22 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void Start(Time now) override {
     started_at_ = ticked_at_ = tick_at_ = now;
     Restart(now);
-    if (config_.load) in_folder_ = config_.load(std::nullopt);
+    in_folder_ = config_.load(std::nullopt);
     KeepLinks(now, config_.peers);
-    quorum_.Start(now, /*has_folder=*/config_.save != nullptr);
+    quorum_.Start(now, /*blank=*/!in_folder_ && !config_.KnowsFleetIsNew());
     store_.Start(now);
   }
 
-  bool Serving() const override { return snapshot() && !draining_; }
+  // One that is no member is of use only while it hears the members.
+  bool Serving() const override {
+    return snapshot() && !draining_ &&
+           (quorum_.members().Has(config_.name) || quorum_.HearsMajority(ticked_at_));
+  }
+  std::string Trouble() const override {
+    return snapshot() && ticked_at_ >= warm_at_ && !quorum_.CanRelease(ticked_at_)
+               ? "takes no change: " + quorum_.Shortfall(ticked_at_)
+               : "";
+  }
   void Drain(Time now) override {
     draining_ = true;
     SendBeats(now);
@@ -113,15 +122,17 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
                                                                                     : kBeatPeriod;
   }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
-    beat.set_reaches_control(peer.Is(wire::Hello::COORDINATOR) ? store_.Reachable(now) : AnswersReads(now));
     beat.set_apart(!quorum_.HearsMajority(now));
+    // Colleagues must not wait for a planner that hears them and cannot count on their folders.
+    beat.set_reaches_control(peer.Is(wire::Hello::COORDINATOR)
+                                 ? store_.Reachable(now) && (beat.apart() || quorum_.CanRelease(now))
+                                 : AnswersReads(now));
     overdue_caps_.FillBeat(now, peer.hello.region(), beat);
     beat.set_vouches(quorum_.caught_up() && !IsOutsideHistory());
     if (!peer.Is(wire::Hello::COORDINATOR)) return;
     *beat.mutable_tip() = tip();
     beat.set_store(store_.Identity(now));
-    if (quorum_.saved())
-      beat.set_saved_version(Number(snapshot() ? *quorum_.saved() : IdOf(in_folder_).number));
+    quorum_.FillBeat(IdOf(in_folder_).number, beat);
   }
   Time NextTick() const override { return std::min(NextRound(), leasing_.NextWake()); }
   void OnTick(Time now) override {
@@ -193,7 +204,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   // Routers turn to their neighbours otherwise, for reports too. What it cannot release is of no use to them.
   bool AnswersReads(Time now) const {
     const bool releases = quorum_.released() == snapshot() || quorum_.CanRelease(now);
-    return (store_.Reachable(now) && releases) || (quorum_.CanPoll(now) && !IsOutsideHistory());
+    return releases && (store_.Reachable(now) || (quorum_.CanPoll(now) && !IsOutsideHistory()));
   }
   bool ChangeUnderWay(Time now) const { return desk_.changing() || colleagues_.AreChanging(now); }
   // What a drain leaves of a divided budget is idle until the next plan.

@@ -41,7 +41,8 @@ absl::StatusOr<SnapshotPtr> OperatorDesk::Stored(const absl::StatusOr<SnapshotPt
   if (!read.ok()) return Unavailable(read.status());
   if (link_.BareRestore())
     return absl::UnavailableError(
-        "the store has been restored, and half of the coordinators must hear each other to take that up");
+        "the store has been restored, and a majority of the coordinators must hear each other to take that "
+        "up");
   if (link_.Behind() && link_.known()) return StoreIsBehind();
   if (!*read) return absl::UnavailableError("the store is empty: start a coordinator with a first policy");
   return read;
@@ -200,8 +201,7 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
   if (absl::Status known = CheckMatchers(current->policy(), view, change.request); !known.ok())
     return Reject(now, *current, known);
   if (!quorum_.CanRelease(now)) {
-    return Finish(
-        now, absl::UnavailableError("the coordinator hears too few others: a change needs half of them"));
+    return Finish(now, absl::UnavailableError("too few coordinators: " + quorum_.Shortfall(now)));
   }
 
   for (const wire::Policy::Product& table : Tables(*policy)) {

@@ -1,10 +1,10 @@
 #include "tariff/control/quorum.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
 #include "tariff/admin/response.h"
 #include "tariff/mesh/read_proof.h"
 #include "tariff/mesh/store.h"
@@ -14,19 +14,16 @@ namespace tariff {
 namespace {
 
 constexpr Duration kAskAgain = FromMillis(250);
-// How long a release, and then an acknowledgement, waits for folders.
-constexpr Duration kReleaseUnsaved = FromMillis(300);
-constexpr Duration kFailUnsaved = FromMillis(1000);
 // A version that is dropped is only skipped.
 constexpr size_t kMostUnreleased = 16;
 
 }  // namespace
 
-std::map<std::string, const wire::Beat*> Quorum::Words(Time now) const {
-  std::map<std::string, const wire::Beat*> words;
+Members::Beats Quorum::Words(Time now) const {
+  Members::Beats words;
   for (const Peer* peer : mesh_.coordinators()) {
     // An echo is never later than its beat's sending, however long that lay in a buffer.
-    if (peer->hello.name() == name_ || !peer->beat.has_echo_us() ||
+    if (peer->hello.name() == name() || !peer->beat.has_echo_us() ||
         peer->beat.echo_us() < Stamp(now - kWordLasts))
       continue;
     const wire::Beat*& word = words[peer->hello.name()];
@@ -35,31 +32,71 @@ std::map<std::string, const wire::Beat*> Quorum::Words(Time now) const {
   return words;
 }
 
-bool Quorum::CanRelease(Time now) const { return Words(now).size() + 1 >= Half(); }
+size_t Quorum::Count(const Members::Beats& words, bool itself, BeatTest passes) const {
+  size_t count = itself && members_.Has(name()) ? 1 : 0;
+  for (const auto& [colleague, word] : words) count += members_.Has(colleague) && passes(*word) ? 1 : 0;
+  return count;
+}
+
+bool Quorum::IsMajority(const std::set<std::string>& names) const {
+  const auto votes = std::ranges::count_if(names, [&](const std::string& one) { return members_.Has(one); });
+  return static_cast<size_t>(votes) >= members_.Majority();
+}
+
+bool Quorum::HearsMajority(Time now) const {
+  return Count(Words(now), true, [](const wire::Beat&) { return true; }) >= members_.Majority();
+}
+
+bool Quorum::CanRelease(Time now) const {
+  return Count(Words(now), Votes(), [](const wire::Beat& word) { return word.has_saved_version(); }) >=
+         members_.Majority();
+}
 
 bool Quorum::CanPoll(Time now) const {
-  const size_t answering =
-      std::ranges::count_if(Words(now), [](const auto& word) { return word.second->vouches(); });
-  return answering + (caught_up() ? 1 : 0) >= Majority();
+  return Count(Words(now), caught_up(), [](const wire::Beat& word) { return word.vouches(); }) >=
+         members_.Majority();
+}
+
+std::string Quorum::Shortfall(Time now) const {
+  const Members::Beats words = Words(now);
+  std::vector<std::string> silent;
+  std::vector<std::string> voteless;
+  for (const auto& [member, region] : members_.Current()) {
+    if (member != name() && !words.contains(member)) {
+      silent.push_back(member);
+    } else if (member == name() ? !Votes() : !words.at(member)->has_saved_version()) {
+      voteless.push_back(member);
+    }
+  }
+  std::string text = absl::StrCat("a change needs ", members_.Majority(), " of the fleet's ", members_.size(),
+                                  " coordinators to save it");
+  if (!members_.Has(name())) absl::StrAppend(&text, "; ", name(), " is not one of them");
+  if (!silent.empty()) {
+    absl::StrAppend(&text, "; ", name(), " does not hear ", absl::StrJoin(silent, ", "),
+                    " (check --peers, and start a lost one again under its name)");
+  }
+  if (!voteless.empty()) {
+    absl::StrAppend(&text, "; the folder of ", absl::StrJoin(voteless, ", "),
+                    " takes no writes, or was empty and has yet to catch up");
+  }
+  return text;
 }
 
 Quorum::Assent Quorum::HoldsNewest(Time now, Time since, Version newest, const Snapshot& kept) const {
-  size_t assenting = 1;
-  size_t vouching = caught_up() ? 1 : 0;
-  for (const auto& [name, word] : Words(now)) {
+  const Members::Beats words = Words(now);
+  for (const auto& [colleague, word] : words) {
     if (Version{word->version()} > newest || !Replaces(kept.state(), word->tip()))
       return Assent::kContradicted;
-    if (word->echo_us() < Stamp(since)) continue;
-    ++assenting;
-    vouching += word->vouches() ? 1 : 0;
   }
-  if (assenting >= size()) return Assent::kAll;
-  return vouching >= Majority() ? Assent::kMajority : Assent::kFew;
+  const auto assents = [&](const wire::Beat& word) { return word.echo_us() >= Stamp(since); };
+  if (Count(words, true, assents) >= members_.size()) return Assent::kAll;
+  const auto vouches = [&](const wire::Beat& word) { return assents(word) && word.vouches(); };
+  return Count(words, caught_up(), vouches) >= members_.Majority() ? Assent::kMajority : Assent::kFew;
 }
 
 std::map<std::string, wire::LineageTip> Quorum::Tips(Time now) const {
   std::map<std::string, wire::LineageTip> tips;
-  for (const auto& [name, word] : Words(now)) tips[name] = word->tip();
+  for (const auto& [colleague, word] : Words(now)) tips[colleague] = word->tip();
   return tips;
 }
 
@@ -70,30 +107,38 @@ bool Quorum::HearsAnotherHistory(Time now) const {
 }
 
 absl::Status Quorum::CheckShared(Time now, uint64_t store) const {
-  size_t sharing = 1;
+  const Members::Beats words = Words(now);
   std::string other;
-  for (const auto& [name, word] : Words(now)) {
-    if (word->store() == store) {
-      ++sharing;
-    } else if (word->store() != 0) {
-      other = name;
-    }
+  for (const auto& [colleague, word] : words) {
+    if (word->store() != store && word->store() != 0) other = colleague;
   }
-  if (other.empty() || sharing > size() / 2) return absl::OkStatus();
+  const auto shares = [&](const wire::Beat& word) { return word.store() == store; };
+  if (other.empty() || Count(words, true, shares) >= members_.Majority()) return absl::OkStatus();
   return absl::UnavailableError(
-      absl::StrCat(name_, " and ", other,
+      absl::StrCat(name(), " and ", other,
                    " use different stores; give all coordinators the same --store and --store-prefix"));
 }
 
 void Quorum::OnVersion(Time now) {
   if (unreleased_.size() == kMostUnreleased) unreleased_.pop_front();
-  unreleased_.push_back({mesh_.snapshot(), now});
+  unreleased_.push_back(mesh_.snapshot());
+  EndBlank();
   Announce(now);
 }
 
 void Quorum::OnSaved(Time now, Version version) {
   saved_ = version;
+  save_fails_ = false;
   Announce(now);
+}
+
+void Quorum::OnSaveFailed(Time now) {
+  if (!std::exchange(save_fails_, true)) Announce(now);
+}
+
+void Quorum::FillBeat(Version in_folder, wire::Beat& beat) const {
+  if (Votes()) beat.set_saved_version(Number(mesh_.snapshot() ? saved_ : in_folder));
+  members_.FillBeat(beat);
 }
 
 void Quorum::Announce(Time now) {
@@ -103,82 +148,50 @@ void Quorum::Announce(Time now) {
   Release(now);
 }
 
-std::map<std::string, std::string> Quorum::Met() const {
-  std::map<std::string, std::string> met;
-  for (const auto& [address, member] : members_) met[member.name] = member.region;
-  return met;
+void Quorum::NoteHeard(Time now, const Peer& colleague) {
+  const wire::Beat& beat = colleague.beat;
+  // It has yet to take up what its folder holds.
+  if (beat.version() < beat.saved_version()) return;
+  const Time first = first_heard_.try_emplace(colleague.hello.name(), now).first->second;
+  // A version that stays higher is of another history, and has by then become a rival to the store's.
+  if (Version{beat.version()} <= mesh_.version() || now >= first + kWordLasts)
+    heard_.insert(colleague.hello.name());
+  EndBlank();
 }
 
-bool Quorum::lists_itself() const {
-  if (!met_itself_ || shares_list_) return met_itself_;
-  if (!mesh_.snapshot()) return false;
-  const auto& noted = mesh_.snapshot()->state().coordinators();
-  return noted.size() == others_ && std::ranges::all_of(members_, [&](const auto& member) {
-           return noted.contains(member.second.name);
-         });
-}
+// Only a version says who the members are.
+void Quorum::EndBlank() { blank_ = blank_ && !(mesh_.snapshot() && HasHeardAll()); }
 
-std::map<std::string, std::string> Quorum::Regions() const {
-  std::map<std::string, std::string> met = Met();
-  if (!mesh_.snapshot()) return met;
-  const auto& noted = mesh_.snapshot()->state().coordinators();
-  std::map<std::string, std::string> all(noted.begin(), noted.end());
-  return all.size() == size() && std::ranges::includes(all, met) ? all : met;
-}
-
-void Quorum::NoteMembers(wire::State& state) const {
-  const std::map<std::string, std::string> met = Met();
-  if (met.size() == size()) *state.mutable_coordinators() = {met.begin(), met.end()};
-}
-
-bool Quorum::AreOneRegion(const std::set<std::string>& names) const {
-  std::map<std::string, std::set<std::string>> regions;
-  for (const auto& [name, region] : Regions()) regions[region].insert(name);
-  return std::ranges::any_of(regions, [&](const auto& region) { return region.second == names; });
+bool Quorum::HasHeardAll() const {
+  const auto is_heard = [&](const auto& member) {
+    return member.first == name() || heard_.contains(member.first);
+  };
+  // A store that has gone back may name the members of long ago, so its own list counts too.
+  const std::optional<Members::Names> listed = members_.Listed();
+  return listed && std::ranges::all_of(*listed, is_heard) &&
+         std::ranges::all_of(members_.Current(), is_heard);
 }
 
 // A colleague's number may be of another history. Its last change must be one of this coordinator's, and no
 // earlier than the version's.
-bool Quorum::Holds(const wire::Beat& word, const Snapshot& version) const {
-  if (Version{word.version()} < version.version()) return false;
-  return !word.has_tip() || (word.tip().change() >= TipOf(version.state()).change() &&
-                             AccountsFor(mesh_.snapshot()->state(), word.tip()));
-}
-
-std::optional<Version> Quorum::SavedByHalf(const std::map<std::string, const wire::Beat*>& words,
-                                           const Snapshot& version) const {
-  std::vector<Version> saved = {saved_.value_or(version.version())};
-  for (const auto& [name, word] : words) {
-    if (Holds(*word, version))
-      saved.push_back(word->has_saved_version() ? Version{word->saved_version()} : version.version());
-  }
-  if (saved.size() < Half()) return std::nullopt;
-  std::ranges::sort(saved, std::greater());
-  return std::min(saved[Half() - 1], version.version());
+bool Quorum::HasSaved(const wire::Beat& word, const Snapshot& version) const {
+  return Version{std::min(word.version(), word.saved_version())} >= version.version() &&
+         word.tip().change() >= TipOf(version.state()).change() &&
+         AccountsFor(mesh_.snapshot()->state(), word.tip());
 }
 
 void Quorum::Release(Time now) {
-  if (unreleased_.empty() && saved_by_half_ >= IdOf(released_).number) return;
-  const std::map<std::string, const wire::Beat*> words = Words(now);
-  const auto newest = std::find_if(unreleased_.rbegin(), unreleased_.rend(), [&](const Unreleased& next) {
-    const Version number = next.version->version();
-    const std::optional<Version> saved = SavedByHalf(words, *next.version);
-    // Nothing is older than the first version, so a new fleet need not wait.
-    return saved == number || (saved && now >= next.since + kReleaseUnsaved) || number == Version{1};
+  if (unreleased_.empty()) return;
+  const Members::Beats words = Words(now);
+  const auto newest = std::find_if(unreleased_.rbegin(), unreleased_.rend(), [&](const SnapshotPtr& next) {
+    const auto has_saved = [&](const wire::Beat& word) { return HasSaved(word, *next); };
+    return Count(words, saved_ >= next->version(), has_saved) >= members_.Majority();
   });
-  if (newest != unreleased_.rend()) {
-    released_ = newest->version;
-    unreleased_.erase(unreleased_.begin(), newest.base());
-    mesh_.OfferVersion();
-  }
-  if (!released_) return;
-  const Version saved = SavedByHalf(Words(now), *released_).value_or(Version{});
-  if (saved > saved_by_half_) {
-    saved_by_half_ = saved;
-    unsaved_since_ = kNever;
-  }
-  if (saved_by_half_ < released_->version()) unsaved_since_ = std::min(unsaved_since_, now);
-  folders_fail_ = unsaved_since_ <= now - kFailUnsaved;
+  if (newest == unreleased_.rend()) return FailUnsaved(now);
+  released_ = *newest;
+  released_at_ = now;
+  unreleased_.erase(unreleased_.begin(), newest.base());
+  mesh_.OfferVersion();
   for (Waiting& waiting : std::exchange(waiting_, {})) {
     if (!TryToSend(waiting)) waiting_.push_back(std::move(waiting));
   }
@@ -186,16 +199,24 @@ void Quorum::Release(Time now) {
 
 bool Quorum::TryToSend(Waiting& waiting) {
   if (!released_ || waiting.version > released_->version()) return false;
-  if (waiting.message.admin_response().has_changed() && waiting.version > saved_by_half_) {
-    if (!folders_fail_) return false;
-    wire::AdminResponse failure = FailedResponse(absl::UnavailableError(absl::StrCat(
-        "version ", Number(waiting.version),
-        " takes effect, but too few coordinators could save it in their folders; see their logs")));
-    failure.set_tag(waiting.message.admin_response().tag());
-    *waiting.message.mutable_admin_response() = std::move(failure);
-  }
   network_.Send(waiting.link, std::move(waiting.message));
   return true;
+}
+
+// Folders that fail are not mended in a moment, so operators are told the cause in place of a timeout.
+void Quorum::FailUnsaved(Time now) {
+  if (waiting_.empty() || CanRelease(now) || !HearsMajority(now)) return;
+  for (Waiting& waiting : std::exchange(waiting_, {})) {
+    if (!waiting.message.has_admin_response()) {
+      waiting_.push_back(std::move(waiting));
+      continue;
+    }
+    wire::AdminResponse failure = FailedResponse(absl::UnavailableError(absl::StrCat(
+        "version ", Number(waiting.version), " is stored but not yet in force: ", Shortfall(now))));
+    failure.set_tag(waiting.message.admin_response().tag());
+    *waiting.message.mutable_admin_response() = std::move(failure);
+    network_.Send(waiting.link, std::move(waiting.message));
+  }
 }
 
 void Quorum::SendAfter(Version version, LinkId link, wire::Message message) {
@@ -211,10 +232,10 @@ void Quorum::SendAfter(Version version, LinkId link, wire::Message message) {
   if (std::ranges::none_of(waiting_, same)) waiting_.push_back(std::move(next));
 }
 
-void Quorum::Answer(LinkId link, const wire::ReadRequest& request, const Snapshot& found, bool partial) {
+void Quorum::Answer(LinkId link, const wire::ReadRequest& request, const Snapshot& found) {
   if (mesh_.FindPeer(link) == nullptr) return;
   wire::Message message;
-  *message.mutable_read_reply() = AnswerRead(network_.notary(), request, found, partial);
+  *message.mutable_read_reply() = AnswerRead(network_.notary(), request, found);
   SendAfter(found.version(), link, std::move(message));
 }
 
@@ -225,14 +246,10 @@ void Quorum::OnLinkGone(LinkId link) {
 }
 
 void Quorum::OnColleagueMessage(Time now, const Peer& colleague, const wire::Message& message) {
-  if (colleague.hello.name() == name_) {
-    met_itself_ = met_itself_ || !colleague.address.empty();
-  } else if (message.has_beat()) {
-    // A list of one cannot name both.
-    shares_list_ = shares_list_ || (others_ > 1 && std::ranges::is_permutation(colleague.hello.peers(),
-                                                                               mesh_.self().peers()));
-    if (!colleague.address.empty())
-      members_[colleague.address] = {colleague.hello.name(), colleague.hello.region()};
+  if (message.has_beat()) members_.OnMet(colleague);
+  if (colleague.hello.name() == name()) return;
+  if (message.has_beat()) {
+    if (blank_) NoteHeard(now, colleague);
     Release(now);
   } else if (message.has_read_request() && caught_up()) {
     wire::Message reply;
@@ -265,8 +282,8 @@ void Quorum::StartPoll(Time now) {
 
 std::set<std::string> Quorum::Answered() const {
   std::set<std::string> answered;
-  for (const auto& [name, tip] : answers_) {
-    if (mesh_.snapshot() && Replaces(mesh_.snapshot()->state(), tip)) answered.insert(name);
+  for (const auto& [colleague, tip] : answers_) {
+    if (mesh_.snapshot() && Replaces(mesh_.snapshot()->state(), tip)) answered.insert(colleague);
   }
   return answered;
 }
@@ -281,27 +298,19 @@ void Quorum::AskColleagues(Time now) {
   }
 }
 
-bool Quorum::IsPartial(Time now) const {
-  std::set<std::string> half = Answered();
-  if (!caught_up() || half.size() + 1 < Half() || CanPoll(now)) return false;
-  // The others may only be slow to link.
-  if (now < started_at_ + kWordLasts) return false;
-  half.insert(name_);
-  const auto is_met = [&](const std::string& name) {
-    return std::ranges::any_of(members_, [&](const auto& member) { return member.second.name == name; });
-  };
-  return std::ranges::all_of(half, is_met) && !AreOneRegion(half);
-}
-
 void Quorum::FinishPoll(Time now) {
-  const bool partial = Answered().size() + (caught_up() ? 1 : 0) < Majority();
-  if ((partial && !IsPartial(now)) || mesh_.version() < found_ || !mesh_.snapshot()) return;
-  if (!partial) current_at_ = began_at_;
+  std::set<std::string> answered = Answered();
+  if (caught_up()) answered.insert(name());
+  if (!mesh_.snapshot() || mesh_.version() < found_ || !IsMajority(answered)) return;
+  current_at_ = began_at_;
+  // As in HasHeardAll, the version's members are not enough for one whose folder was empty.
+  const bool ends_blank = answered.size() > members_.CountListed() / 2;
   for (const auto& [link, request] : served_) {
     if (link == LinkId{}) {
-      polled_ = polled_ || !partial;
+      blank_ = blank_ && !ends_blank;
+      polled_ = !blank_;
     } else {
-      Answer(link, request, *mesh_.snapshot(), partial);
+      Answer(link, request, *mesh_.snapshot());
     }
   }
   StartPoll(now);

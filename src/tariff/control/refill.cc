@@ -8,6 +8,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/control/doubted_floors.h"
 #include "tariff/control/openings.h"
+#include "tariff/policy/named.h"
 #include "tariff/policy/succession.h"
 
 namespace tariff {
@@ -48,8 +49,7 @@ Version Refill::Highest() const {
 // The store may only have lost its disks, and any colleague may be the last to hold the policy. One that has
 // yet to start looks just like one behind a firewall.
 bool Refill::MayStartFleet() const {
-  // Only what makes a whole fleet at once, and so knows it to be new, leaves the identity as it is.
-  if (config_.new_fleet == CoordinatorConfig().new_fleet) return true;
+  if (config_.KnowsFleetIsNew()) return true;
   std::set<std::string_view> others;
   for (const Peer* peer : mesh_.coordinators()) {
     if (peer->version != Version{} || peer->beat.saved_version() != 0) return false;
@@ -57,14 +57,16 @@ bool Refill::MayStartFleet() const {
     if (peer->hello.name() != config_.name && peer->beat.ByteSizeLong() > 0)
       others.insert(peer->hello.name());
   }
-  return others.size() >= quorum_.others();
+  const std::optional<Members::Names> listed = quorum_.members().Listed();
+  return listed && std::ranges::all_of(*listed, [&](const auto& member) {
+           return member.first == config_.name || others.contains(member.first);
+         });
 }
 
 const std::string* Refill::SilentColleague() const {
   const auto silent = std::ranges::find_if(config_.peers, [&](const std::string& address) {
-    return std::ranges::none_of(mesh_.coordinators(), [&](const Peer* peer) {
-      return peer->address == address && (peer->hello.name() != config_.name || quorum_.lists_itself());
-    });
+    return std::ranges::none_of(mesh_.coordinators(),
+                                [&](const Peer* peer) { return peer->address == address; });
   });
   return silent == config_.peers.end() ? nullptr : &*silent;
 }
@@ -163,7 +165,7 @@ wire::State Refill::Refilled(const Snapshot& kept) const {
   // Another planner has leased meanwhile, or the copy may be from a folder that lacks the last plans.
   const SnapshotPtr& found = store_.last_read();
   if ((found && found->plan().epoch() > kept.plan().epoch()) || kept.version() == store_.recalled() ||
-      (config_.load && !quorum_.caught_up()))
+      !quorum_.caught_up())
     DoubtFloors(found ? found->policy() : kept.policy(), state);
   EnterInHistory(
       state, config_.name,
@@ -183,7 +185,8 @@ Refill::Claims Refill::Histories(Time now, Claims claims) const {
 absl::StatusOr<const wire::State*> Refill::Find(Time now, const Request& request,
                                                 const Claims& claims) const {
   if (!mesh_.snapshot() || !store_.Reachable(now) || store_.BareRestore() || !quorum_.CanRelease(now))
-    return absl::UnavailableError("a restore needs the store, and half of the coordinators with a version");
+    return absl::UnavailableError(
+        "a restore needs the store, and a majority of the coordinators with a version");
   // Plans may have followed since the operator looked.
   const auto is_meant = [&](const wire::LineageTip& tip, uint64_t changed) {
     return changed <= request.version() && request.version() <= tip.version() &&
@@ -282,7 +285,7 @@ SnapshotPtr Refill::OtherHistory() const {
 
 std::string Refill::Awaited() const {
   if (store_.BareRestore())
-    return "it has been restored, and half of the coordinators must hear each other to take that up";
+    return "it has been restored, and a majority of the coordinators must hear each other to take that up";
   if (const SnapshotPtr other = OtherHistory())
     return Choice(config_.name, mesh_.snapshot()->state(), other->state());
   if (AwaitsChoice()) {
@@ -307,12 +310,13 @@ std::optional<wire::State> Refill::First() const {
   }
   wire::State state = FirstState(*config_.first_policy);
   state.set_fleet(config_.new_fleet);
+  NameMembers(quorum_.members().Listed().value_or(Members::Names()), state);
   EnterInHistory(state, config_.name, "the first policy");
   return state;
 }
 
-// As for any change, half of the coordinators suffice. But only a majority that has not restarted is sure to
-// know the last floors and the last change. Otherwise routers are given the time to hand theirs back.
+// Only a majority that has caught up is sure to know the last floors and the last change. Otherwise routers
+// are given the time to hand theirs back.
 std::optional<wire::State> Refill::TakenUp(Time now, const wire::FleetTime& time, const Snapshot& restored,
                                            const Claims& claims) const {
   const SnapshotPtr& present = mesh_.snapshot();
@@ -325,6 +329,8 @@ std::optional<wire::State> Refill::TakenUp(Time now, const wire::FleetTime& time
   wire::State state = TakeUpRestore(
       below ? RestoredState(restored.state(), Version{Number(Highest()) + kLostVersions}) : restored.state(),
       before.state());
+  // These coordinators know nothing of the fleet, so those of the backup may all be gone.
+  if (const auto listed = quorum_.members().Listed(); listed && !present) NameMembers(*listed, state);
   if (below) {
     const wire::Change& change = restored.state().change();
     EnterInHistory(state, change.author(), change.summary());
@@ -345,11 +351,19 @@ std::optional<wire::State> Refill::TakenUp(Time now, const wire::FleetTime& time
   return state;
 }
 
+bool Refill::IsAtThirdSite() const {
+  if (quorum_.others() == 0) return false;
+  if (const SnapshotPtr& known = mesh_.snapshot() ? mesh_.snapshot() : store_.last_read())
+    return !known->FindRegion(config_.region);
+  return config_.first_policy && Named(config_.first_policy->regions(), config_.region) == nullptr;
+}
+
 std::optional<wire::State> Refill::Propose(Time now, const wire::FleetTime& time, const Claims& claims) {
-  if (const SnapshotPtr restored = store_.BareRestore()) {
-    if (store_.Reachable(now)) witness_.OnBareRestore(IdOfRestore(restored->state()));
-    return TakenUp(now, time, *restored, claims);
-  }
+  const SnapshotPtr restored = store_.BareRestore();
+  if (restored && store_.Reachable(now)) witness_.OnBareRestore(IdOfRestore(restored->state()));
+  // Whoever writes becomes the planner, so one at a third site lets the others go first.
+  if (IsAtThirdSite() && now < store_.behind_since() + 2 * kLinkUp) return std::nullopt;
+  if (restored) return TakenUp(now, time, *restored, claims);
   if (!mesh_.snapshot()) return First();
   if (store_.LacksOnlyRival() && store_.Behind() == mesh_.version()) {
     if (std::optional<wire::State> next = GiveUpEarlier(now, claims)) return next;
@@ -362,16 +376,9 @@ absl::Status Refill::CheckCanStart() const {
   const std::string* silent =
       !mesh_.snapshot() && store_.Behind() && !store_.BareRestore() ? SilentColleague() : nullptr;
   if (silent == nullptr) return absl::OkStatus();
-  // Only a link to itself leaves an address silent.
-  const bool own =
-      std::ranges::any_of(mesh_.coordinators(), [&](const Peer* peer) { return peer->address == *silent; });
-  return absl::UnavailableError(
-      own ? absl::StrCat("the store is empty, and ", *silent,
-                         " leads to this coordinator itself, but may be meant for another that holds the "
-                         "policy; take it out of --peers, or give all coordinators the same list")
-          : absl::StrCat("the store is empty, and the coordinator at ", *silent,
-                         " may hold the policy but does not answer; start it, reach it, or take it out of "
-                         "--peers"));
+  return absl::UnavailableError(absl::StrCat(
+      "the store is empty, and the coordinator at ", *silent,
+      " may hold the policy but does not answer; start it, reach it, or take it out of --peers"));
 }
 
 }  // namespace tariff

@@ -68,6 +68,7 @@ class Refill {
   // The highest number that it has seen in the store or at a colleague.
   Version Highest() const;
   bool MayStartFleet() const;
+  bool IsAtThirdSite() const;
   // The address of one that is not heard, or null.
   const std::string* SilentColleague() const;
   // Its own version, other nodes' and the store's, as far as it has those.

@@ -58,11 +58,8 @@ class Relay final : public RouterRole {
   void OnHandedBack(Time /*now*/, const SnapshotPtr& copy) override {
     if (!routers_copy_ || !AccountsFor(*routers_copy_, *copy)) routers_copy_ = copy;
   }
-  // Those who asked will ask again.
-  void OnPartialRead(Time now, const wire::ReadReply& reply) override { FinishRead(now, reply); }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     beat.set_reaches_control(!draining_ && ReachesControl(now));
-    beat.set_vouches(std::ranges::any_of(coordinators(), [](const Peer* it) { return it->beat.vouches(); }));
     beat.set_apart(IsApart(now));
     if (peer.hello.region() != self().region()) return;
     beat.set_ceiling(Ceiling(now));

@@ -15,14 +15,14 @@ void RestoreWitness::OnBareRestore(uint64_t id) {
 bool RestoreWitness::CameBefore(Time now, const wire::LineageTip& held) const {
   if (!LacksBlindRestore(held, mesh_.snapshot()->state(), restore_)) return false;
   const std::map<std::string, wire::LineageTip> heard = quorum_.Tips(now);
-  std::set<std::string> witnesses;
+  std::set<std::string> witnesses = {mesh_.self().name()};
   for (const Peer* colleague : mesh_.coordinators()) {
     const wire::Hello& hello = colleague->hello;
     if (present_.contains(hello.token()) && heard.contains(hello.name()) &&
         colleague->beat.tip().restore() == restore_ && heard.at(hello.name()).restore() == restore_)
       witnesses.insert(hello.name());
   }
-  return witnesses.size() + 1 >= quorum_.Majority();
+  return quorum_.IsMajority(witnesses);
 }
 
 }  // namespace tariff

@@ -9,9 +9,9 @@ namespace tariff {
 
 // Tells, without a clock, that a history came before a blind restore (policy/lineage.h).
 //
-// A change is acknowledged only once half of the coordinators hold it, and no process that holds a restore
-// takes a version without it. So while a majority has run ever since the restore and holds it, no other
-// history has had a change acknowledged.
+// A change is acknowledged only once a majority of the coordinators hold it, and no process that holds a
+// restore takes a version without it. So while a majority has run ever since the restore and holds it, no
+// other history has had a change acknowledged.
 class RestoreWitness {
  public:
   RestoreWitness(const MeshRole& mesh, const Quorum& quorum) : mesh_(mesh), quorum_(quorum) {}

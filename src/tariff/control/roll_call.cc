@@ -56,8 +56,8 @@ bool RollCall::OnMessage(const Peer& colleague, const wire::Rolls& rolls) {
   return round.has_value();
 }
 
-size_t RollCall::Ask(Time now, Round& round) {
-  if (now < round.asked_at + kUnanswered / 2) return round.answered.size();
+bool RollCall::Ask(Time now, Round& round) {
+  if (now < round.asked_at + kUnanswered / 2) return quorum_.IsMajority(round.answered);
   round.asked_at = now;
   if (const std::optional<wire::Rolls> own = Answer(round.question)) Note(round, mesh_.self().name(), *own);
   wire::Message message;
@@ -66,12 +66,12 @@ size_t RollCall::Ask(Time now, Round& round) {
   for (const Peer* peer : mesh_.coordinators()) {
     if (asked.insert(peer->hello.name()).second) mesh_.SendCopy(*peer, message);
   }
-  return round.answered.size();
+  return quorum_.IsMajority(round.answered);
 }
 
 void RollCall::Inherit(Time now, const budget::Office& office, Givers& givers) {
   if (!inquiry_ || inquirer_ != office.epoch || now < office.since + budget::NoShorter(budget::kTenure) ||
-      Ask(now, *inquiry_) < quorum_.Half())
+      !Ask(now, *inquiry_))
     return;
   for (auto& [region, giver] : givers) giver.Inherit(now, budget::ReadRolls(giver.cap(), inquiry_->latest));
   inquiry_.reset();
@@ -88,7 +88,7 @@ void RollCall::Tick(Time now, const budget::Office& office, Givers& givers) {
   }
   if (series_ == 0) return;
   const auto is_kept = [&] {
-    if (Ask(now, *proposal_) < quorum_.Majority()) return false;
+    if (!Ask(now, *proposal_)) return false;
     proposal_->began_at = kNever;
     for (auto& [region, giver] : givers) giver.OnRollsKept();
     return true;

@@ -13,8 +13,8 @@
 namespace tariff {
 
 // Carries a planner's rolls to its successor (budget/README.md, rule 10). A majority of the coordinators keep
-// them in memory, and the successor asks until half have answered. So it works while the store is down. A
-// planner that gets no majority says so in the store, and goes on without rolls.
+// them in memory, and the successor asks until a majority has answered. So it works while the store is down.
+// A planner that gets no majority says so in the store, and goes on without rolls.
 class RollCall {
  public:
   using Givers = std::map<std::string, budget::Giver>;
@@ -52,8 +52,8 @@ class RollCall {
   bool Keeps(Time now) const;
   std::optional<wire::Rolls> Answer(const wire::Rolls& question);
   static void Note(Round& round, const std::string& name, const wire::Rolls& answer);
-  // Asks those that have yet to answer, if that is due. Returns how many have.
-  size_t Ask(Time now, Round& round);
+  // Asks those that have yet to answer, if that is due. Returns whether a majority has.
+  bool Ask(Time now, Round& round);
   void Inherit(Time now, const budget::Office& office, Givers& givers);
 
   MeshRole& mesh_;

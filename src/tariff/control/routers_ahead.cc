@@ -4,6 +4,7 @@ namespace tariff {
 namespace {
 
 constexpr size_t kMostRouters = 1 << 16;
+constexpr int kMostTold = 256;
 
 bool Lacks(const Snapshot& stored, Version version, const wire::LineageTip& tip) {
   return stored.version() < version || DivergesFrom(stored, tip);
@@ -50,6 +51,26 @@ std::map<std::string, wire::LineageTip> RoutersAhead::Tips() const {
     if (Stands(router)) tips[name] = router.tip;
   }
   return tips;
+}
+
+void RoutersAhead::Tell(wire::Control& control) const {
+  for (const auto& [name, router] : routers_) {
+    if (router.hearsay || !Stands(router) || control.ahead_size() == kMostTold) continue;
+    wire::Control::RouterAhead& told = *control.add_ahead();
+    told.set_name(name);
+    told.set_region(router.region);
+    told.set_version(Number(router.version));
+    *told.mutable_tip() = router.tip;
+  }
+}
+
+void RoutersAhead::Hear(Time now, const wire::Control& control) {
+  for (const wire::Control::RouterAhead& told : control.ahead()) {
+    const auto known = routers_.find(told.name());
+    if (known != routers_.end() && !known->second.hearsay) continue;
+    Check(now, told.name(), told.region(), Version{told.version()}, told.tip());
+    if (const auto found = routers_.find(told.name()); found != routers_.end()) found->second.hearsay = true;
+  }
 }
 
 void RoutersAhead::Fill(FleetView& view) const {

@@ -5,6 +5,7 @@
 
 #include "tariff/admin/status.h"
 #include "tariff/control/store_link.h"
+#include "tariff/wire/control.pb.h"
 
 namespace tariff {
 
@@ -23,6 +24,9 @@ class RoutersAhead {
   // Whether a read has shown that its version is lost.
   bool IsAhead(const std::string& name, Version version) const;
   void Fill(FleetView& view) const;
+  // A coordinator without routers of its own, as at a third site, knows of them only from its colleagues.
+  void Tell(wire::Control& control) const;
+  void Hear(Time now, const wire::Control& control);
   // By router, the lost version that it holds.
   std::map<std::string, wire::LineageTip> Tips() const;
 
@@ -33,6 +37,8 @@ class RoutersAhead {
     wire::LineageTip tip;
     // What the store had instead. Absent until it has said.
     std::optional<Version> stored;
+    // Only a colleague has said so. That is not passed on, or it would go round for ever.
+    bool hearsay = false;
   };
 
   Version known() const { return store_.known() ? store_.known()->version() : Version{}; }

@@ -21,9 +21,12 @@ void Tenure::Claim(wire::State& next) {
 
 std::optional<budget::Office> Tenure::Office(Time now) {
   if (!held() || !quorum_.released() || quorum_.released()->version() < stored_epoch()) return std::nullopt;
-  // Nobody has planned before the first version.
-  if (!office_ || office_->epoch != stored_epoch())
-    office_ = budget::Office{stored_epoch(), stored_epoch() == Version{1} ? kLongAgo : now};
+  if (!office_ || office_->epoch != stored_epoch()) {
+    // The wait for a predecessor's leases runs from the claim's release, which can be a tick ago. Nobody has
+    // planned before the first version.
+    const Time since = stored_epoch() == Version{1} ? kLongAgo : std::min(now, quorum_.released_at());
+    office_ = budget::Office{stored_epoch(), since};
+  }
   return office_;
 }
 
@@ -39,7 +42,7 @@ Time Tenure::Renew(Time now) {
   if (now >= quorum_.current_at() + 2 * kReadPeriod && now >= asked_store_at_ + kReadPeriod) {
     asked_store_at_ = now;
     store_.Read(now, [this, now](Time at, const absl::StatusOr<SnapshotPtr>& read) {
-      // A store that has lost its successor's claim would name it again, but half of the others know better.
+      // A store that has lost its successor's claim would name it again, but a majority knows better.
       if (read.ok() && *read && !store_.Behind() && Names(**read) && quorum_.CanRelease(at))
         read_at_ = std::max(read_at_, now);
     });

@@ -42,7 +42,7 @@ class Tenure {
   // Its latest claim, which may not be stored, and the last one before it that was.
   std::optional<Version> claimed_;
   std::optional<Version> former_;
-  // From when its epoch was first seen to be released.
+  // From when its epoch was released.
   std::optional<budget::Office> office_;
   Time polled_at_ = kLongAgo;
   Time asked_store_at_ = kLongAgo;

@@ -4,8 +4,10 @@
 #include <set>
 #include <utility>
 
+#include "absl/strings/str_cat.h"
 #include "tariff/budget/terms.h"
 #include "tariff/mesh/read_proof.h"
+#include "tariff/policy/lineage.h"
 
 namespace tariff {
 
@@ -46,7 +48,8 @@ void CatchingUp::OnMatcherDown(const Peer& matcher) {
   std::erase_if(held_, [&](const auto& held) { return FreeAt(held.first) == kNever; });
 }
 
-void CatchingUp::OnMessage(const Peer& matcher, const wire::Message& message) {
+void CatchingUp::OnMessage(Time now, const Peer& matcher, const wire::Message& message) {
+  if (message.has_beat()) OnBeat(now, message.beat());
   if (message.beat().has_vow()) vows_.OnTaken(matchers_[matcher.link], message.beat().vow().number());
   if (const wire::Beat& beat = message.beat(); beat.has_uncapped() && beat.has_echo_us())
     assurances_[matcher.hello.name()] = {budget::FromStamp(beat.echo_us()), beat.uncapped().hosts()};
@@ -54,8 +57,21 @@ void CatchingUp::OnMessage(const Peer& matcher, const wire::Message& message) {
   if (message.has_read_reply()) OnRead(matcher, message.read_reply());
 }
 
+void CatchingUp::OnBeat(Time now, const wire::Beat& beat) {
+  const Version as_of{beat.version()};
+  if (as_of > claims_as_of_ && as_of <= host_.version()) {
+    claims_as_of_ = as_of;
+    last_claim_ = std::max(last_claim_, std::min(Version{beat.last_claim()}, as_of));
+  }
+  if (first_version_ == Version{}) return;
+  has_claim_ = has_claim_ || last_claim_ > first_version_;
+  // A version's last change and claim come after it, in a beat.
+  if (host_.tip().version() > stored_.tip.version() || (has_claim_ && last_claim_ > stored_.claim))
+    Remember(now);
+}
+
 void CatchingUp::OnRead(const Peer& matcher, const wire::ReadReply& reply) {
-  if (reply.partial() || !IsProven(notary_, nonce_, reply)) {
+  if (!IsProven(notary_, nonce_, reply)) {
     unproven_.insert(matcher.link);
     return;
   }
@@ -64,32 +80,76 @@ void CatchingUp::OnRead(const Peer& matcher, const wire::ReadReply& reply) {
   lowest = std::min(lowest, found);
 }
 
-void CatchingUp::FillBeat(Time now, const Peer& matcher, bool caught_up, wire::Beat& beat) {
+void CatchingUp::FillBeat(Time now, const Peer& matcher, wire::Beat& beat) {
+  const bool caught_up = first_version_ != Version{};
   const auto kept = matcher.beat.trusted() ? assurances_.end() : assurances_.find(matcher.hello.name());
   if (kept != assurances_.end()) {
     beat.mutable_uncapped()->set_hosts(kept->second.hosts);
     beat.mutable_uncapped()->set_age_us((now - kept->second.given_after).count());
   }
-  if (!contacts_.empty()) *beat.mutable_vow() = vows_.Make(now, caught_up ? host_.version() : Version{});
+  if (!contacts_.empty()) *beat.mutable_vow() = vows_.Make(now, has_claim_ ? host_.version() : Version{});
+  beat.set_wants_claim(caught_up && !has_claim_ && (!contacts_.empty() || last_claim_ != Version{}));
+  // A matcher then answers whether its version has that change, and tells the coordinators if not.
+  if (!caught_up && remembered_ && remembered_->tip.change() != 0) *beat.mutable_tip() = remembered_->tip;
+  // If only plans were lost, the coordinators just pass this number.
+  if (!caught_up && remembered_ && host_.version() < remembered_->version && HasRememberedChange())
+    beat.mutable_tip()->set_version(Number(remembered_->version));
   // Files that nobody writes are cleared away, and no version comes while no coordinator runs.
   if (caught_up && now > remembered_at_ + budget::kFloorTerm / 2) Remember(now);
 }
 
 void CatchingUp::Remember(Time now) {
   remembered_at_ = now;
-  if (memory_ != nullptr) memory_->Store(host_.self().fleet(), host_.version());
+  stored_ = {host_.version(), host_.tip(), has_claim_ ? last_claim_ : Version{}};
+  if (memory_ != nullptr) memory_->Store(host_.self().fleet(), stored_);
 }
 
-bool CatchingUp::HasRememberedVersion() const {
-  const std::optional<Version> last = memory_ != nullptr ? memory_->Load(host_.self().fleet()) : std::nullopt;
-  return last && *last <= host_.version();
+bool CatchingUp::HasRememberedChange() const {
+  const wire::LineageTip& owed = remembered_->tip;
+  const auto covers = [&](const Peer* peer) {
+    return peer->beat.covered_change() == owed.change() && Version{peer->beat.version()} == host_.version();
+  };
+  return owed.change() == 0 || SameHistory(host_.tip(), owed) || std::ranges::any_of(host_.peers(), covers);
 }
 
 bool CatchingUp::CaughtUp(Time now) {
-  const auto read = reads_.find(host_.self().fleet());
   vouched_at_ = kNever;
   if (!host_.snapshot()) return false;
-  if (read != reads_.end()) return read->second <= host_.version();
+  if (!remembered_) {
+    remembered_ = memory_ != nullptr ? memory_->Load(host_.self().fleet()) : Remembered();
+    for (Peer* peer : host_.peers()) {
+      if (!HasRememberedChange() && !peer->IsControl()) host_.SendBeat(now, *peer, /*urgent=*/true);
+    }
+  }
+  if (const Time current_at = CurrentAt(); now < current_at) {
+    vouched_at_ = current_at;
+    return false;
+  }
+  first_version_ = host_.version();
+  has_claim_ = InheritsClaim();
+  return true;
+}
+
+Time CatchingUp::CurrentAt() const {
+  if (host_.version() < remembered_->version || !HasRememberedChange()) return kNever;
+  const auto read = reads_.find(host_.self().fleet());
+  if (read == reads_.end()) return InheritsClaim() && AreVowsKept() ? awaited_until_ : kNever;
+  if (claims_as_of_ < read->second) return kNever;
+  // Without any claim in its region, no process can have made a vow that counts.
+  if (last_claim_ == Version{} || InheritsClaim()) return kLongAgo;
+  return started_ + budget::NoShorter(membership::kVowTerm);
+}
+
+std::string CatchingUp::Obstacle() const {
+  if (remembered_ && (host_.version() < remembered_->version || !HasRememberedChange())) {
+    return absl::StrCat("it has served version ", Number(remembered_->version),
+                        " on this machine, and its matchers lack that");
+  }
+  if (vouched_at_ != kNever) return "it waits 5 s, in case it has just run on another machine";
+  return "its matchers have not confirmed that its version is current";
+}
+
+bool CatchingUp::AreVowsKept() const {
   const auto can_read = [](const Peer* peer) { return peer->beat.reaches_control(); };
   if (std::ranges::any_of(host_.coordinators(), can_read)) return false;
   std::vector<membership::Vows::Word> words;
@@ -100,9 +160,7 @@ bool CatchingUp::CaughtUp(Time now) {
     words.push_back({matcher->second, &peer->beat, peer->heard_at});
     unheard.erase(peer->address);
   }
-  if (!unheard.empty() || !vows_.Vouch(words, host_.version()) || !HasRememberedVersion()) return false;
-  if (now < awaited_until_) vouched_at_ = awaited_until_;
-  return now >= awaited_until_;
+  return unheard.empty() && vows_.Vouch(words, host_.version());
 }
 
 bool CatchingUp::Bound(Time now) const {

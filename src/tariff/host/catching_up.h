@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -16,13 +17,15 @@ namespace tariff {
 // has signed, or else by its matchers' word. Any router's key can give that word, so it counts only while no
 // coordinator tells the host that a read can be had. For its successor's sake, a host with contacts keeps to
 // vows (membership/README.md). Those bind no process with other contacts, so every host also leaves its
-// version in the machine's memory.
+// version in the machine's memory, and never serves below that. On a machine that has no claim to its name,
+// it first waits until the vows that it may have made elsewhere have ended.
 class CatchingUp {
  public:
   // Vows need `contacts` to be the addresses that matchers advertise. `name` is the same after a restart.
   CatchingUp(Time started, MeshRole& host, Notary* notary, VersionMemory* memory,
              std::vector<std::string> contacts, const std::string& name, uint64_t seed)
       : host_(host),
+        started_(started),
         notary_(notary),
         memory_(memory),
         contacts_(std::move(contacts)),
@@ -33,9 +36,13 @@ class CatchingUp {
   void AskForRead(const Peer& matcher);
   void OnMatcherUp(Time now, const Peer& matcher);
   void OnMatcherDown(const Peer& matcher);
-  void OnMessage(const Peer& matcher, const wire::Message& message);
-  void FillBeat(Time now, const Peer& matcher, bool caught_up, wire::Beat& beat);
+  void OnMessage(Time now, const Peer& matcher, const wire::Message& message);
+  void FillBeat(Time now, const Peer& matcher, wire::Beat& beat);
+  // Called until it is true.
   bool CaughtUp(Time now);
+  // Why it is not, in words for an operator.
+  std::string Obstacle() const;
+  Version first_version() const { return first_version_; }
   // The host has caught up, and is about to serve on its version.
   void Remember(Time now);
   // Whether a vow stands between it and one of its matchers. A contact could end that.
@@ -57,15 +64,30 @@ class CatchingUp {
   };
 
   void Rename();
-  bool HasRememberedVersion() const;
+  bool HasRememberedChange() const;
+  // When it may serve, as far as is known. kNever until a read or its matchers vouch for its version.
+  Time CurrentAt() const;
+  bool AreVowsKept() const;
+  bool InheritsClaim() const { return last_claim_ != Version{} && remembered_->claim == last_claim_; }
+  void OnBeat(Time now, const wire::Beat& beat);
   void OnRead(const Peer& matcher, const wire::ReadReply& reply);
   Time NextRelease() const;
   Time FreeAt(Version version) const;
 
   MeshRole& host_;
+  Time started_;
   Notary* notary_;
   VersionMemory* memory_;
+  // What its predecessors left. Absent until it knows its fleet.
+  std::optional<Remembered> remembered_;
   Time remembered_at_ = kLongAgo;
+  Remembered stored_;
+  // That with which it caught up, or 0.
+  Version first_version_{};
+  // Its region's `State.host_claims`, as of a version.
+  Version last_claim_{};
+  Version claims_as_of_{};
+  bool has_claim_ = false;
   std::string nonce_ = host_.SecretFor("read");
   std::vector<std::string> contacts_;
   membership::Vows vows_;
@@ -78,7 +100,7 @@ class CatchingUp {
   // These are asked again at their next beat, since another coordinator may be trusted here.
   std::set<LinkId> unproven_;
   Time awaited_until_ = kLongAgo;
-  // The same, while nothing but that wait is left.
+  // The end of its wait, while nothing else is left.
   Time vouched_at_ = kNever;
 };
 

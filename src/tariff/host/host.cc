@@ -154,8 +154,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     allowance_->FillBeat(now, peer, beat);
     cap_clock_.FillBeat(now, peer, beat);
     beat.set_vouches(current_);
-    beat.set_first_version(Number(current_ ? first_version_ : version()));
-    catching_up_->FillBeat(now, peer, current_, beat);
+    beat.set_first_version(Number(current_ ? catching_up_->first_version() : version()));
+    catching_up_->FillBeat(now, peer, beat);
     if (scorers_changed_) *beat.mutable_scorers() = self().scorers();
     beat.set_leaving(drained_at_ != kNever);
     if (now >= error_at_ + kErrorShown) error_.clear();
@@ -263,7 +263,6 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
        }}};
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
-  Version first_version_{};
   // The policy has it. It then counts as serving even with no allowance, which its matchers know of.
   bool seated_ = false;
   bool serving_ = false;
@@ -315,7 +314,7 @@ void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   matchers_.OnMessage(now, peer, message);
   if (peer.IsControl()) return;
   allowance_->OnMessage(now, peer, message);
-  catching_up_->OnMessage(peer, message);
+  catching_up_->OnMessage(now, peer, message);
   TakeVersion(now);
 }
 
@@ -323,7 +322,6 @@ void HostRole::TakeVersion(Time now) {
   Adopt(now, catching_up_->Release(now));
   if (!current_ && catching_up_->CaughtUp(now)) {
     current_ = true;
-    first_version_ = version();
     Apply(now);
   }
   if (catching_up_->HoldsAChange()) Announce(now);
@@ -577,7 +575,7 @@ void HostRole::OnTick(Time now) {
 std::string HostRole::Trouble() const {
   if (std::ranges::all_of(peers(), &Peer::IsControl))
     return "takes no work: it has found no matcher that takes its region and class";
-  if (!current_) return "takes no work: its matchers have not confirmed that its version is current";
+  if (!current_) return "takes no work: " + catching_up_->Obstacle();
   if (!seated_) return "takes no work: the policy does not list its region and class";
   if (!connected_) return "takes no work: its ranker does not answer";
   if (scheduler_.hung()) return "takes no work: the ranker hangs on every lane that it has allowance for";

@@ -9,6 +9,14 @@
 
 namespace tariff {
 
+// `CellReport.claim_above` for this host, or 0.
+inline uint64_t NumberToPass(const Peer& host, const Snapshot& own) {
+  const wire::Beat& beat = host.beat;
+  if (beat.wants_claim()) return Version{beat.first_version()} <= own.version() ? beat.first_version() : 0;
+  const bool remembers_more = !beat.vouches() && Version{beat.tip().version()} > own.version();
+  return remembers_more && Replaces(own.state(), beat.tip()) ? beat.tip().version() : 0;
+}
+
 // The hosts that hold a version which the store has lost. They take no version up to their own, and are
 // offered none that lacks their last change. So no change is in force on them, whatever its number.
 class HostsAhead {

@@ -30,7 +30,7 @@ class HostsBudget {
 
   // Whether the matcher's version is new enough to feed hosts.
   virtual bool trusted() const = 0;
-  virtual void OnRead(Time now, bool partial) = 0;
+  virtual void OnRead(Time now) = 0;
   // The process was stopped for so long that its peers gave it up.
   virtual void OnResume(Time now) = 0;
 

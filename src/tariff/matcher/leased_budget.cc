@@ -64,7 +64,7 @@ class LeasedBudget final : public HostsBudget {
         asked_at_(started) {}
 
   bool trusted() const override { return relinked_at_ == kNever; }
-  void OnRead(Time now, bool partial) override;
+  void OnRead(Time now) override;
   // Gateways and hosts that were stopped with it know no more than it does.
   void OnResume(Time now) override {
     was_trusted_ |= trusted();
@@ -214,11 +214,9 @@ void LeasedBudget::ForEachLessee(Visit visit) {
   }
 }
 
-void LeasedBudget::OnRead(Time now, bool partial) {
-  if (!partial) {
-    read_ = {matcher_.version(), asked_at_};
-    lender_.own().OnRead(now, LongestLease(snapshot().longest_deadline()));
-  }
+void LeasedBudget::OnRead(Time now) {
+  read_ = {matcher_.version(), asked_at_};
+  lender_.own().OnRead(now, LongestLease(snapshot().longest_deadline()));
   relinked_at_ = kNever;
   matcher_.Announce(now);
 }

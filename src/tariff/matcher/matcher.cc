@@ -95,9 +95,6 @@ class Matcher final : public MatcherRole {
   }
   void ReportArrival(Time now, const Peer& host);
   void OnResume(Time now) override;
-  void OnPartialRead(Time now, const wire::ReadReply& /*reply*/) override {
-    budget_->OnRead(now, /*partial=*/true);
-  }
   SnapshotPtr StateFor(const Peer& peer) const override {
     if (!peer.Is(wire::Hello::HOST)) return snapshot();
     // A first cap from another matcher than its own would leave a working host without a sublease.
@@ -279,7 +276,7 @@ void Matcher::OnVersion(Time now) {
 
 void Matcher::OnRead(Time now) {
   hosts_ahead_.OnRead(version());
-  budget_->OnRead(now, /*partial=*/false);
+  budget_->OnRead(now);
   SendBeats(now);
 }
 
@@ -338,6 +335,11 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
     if (depth_ceiling_ > 0 && depth_ceiling_ < beat.ceiling())
       beat.mutable_sublease()->set_baselines_only(1 - depth_ceiling_ / beat.ceiling());
     vows_.Answer(now, started_at_, peer.beat, beat);
+    const auto& claims = snapshot()->state().host_claims();
+    if (const auto last = claims.find(self().region()); last != claims.end())
+      beat.set_last_claim(last->second);
+    if (!peer.beat.vouches() && Replaces(snapshot()->state(), peer.tip()))
+      beat.set_covered_change(peer.tip().change());
     orders_.StateTenants(peer, beat);
     if (hosts_.attached() == 0 && !hosts_.stands_by_for().empty())
       beat.mutable_cell()->set_stands_by_for(hosts_.stands_by_for());
@@ -516,6 +518,10 @@ void Matcher::SendReport(Time now, Duration unless_within) {
   orders_.warm_hosts().Describe(report);
   roster_.NameHosts(
       now, [&](const Peer& host) { return hosts_ahead_.Has(host, *snapshot()); }, report);
+  for (const Peer* host : peers()) {
+    if (host->Is(wire::Hello::HOST))
+      report.set_claim_above(std::max(report.claim_above(), NumberToPass(*host, *snapshot())));
+  }
   // One that takes none of its versions cannot join its roster.
   for (const Peer* host : peers()) {
     if (!host->Is(wire::Hello::HOST) || CanWait(*host) || !hosts_ahead_.Has(*host, *snapshot())) continue;

@@ -39,7 +39,7 @@ class Vows {
 
   // The matchers that its next vows name.
   void Name(std::set<uint64_t> matchers);
-  // For a beat. `version` is the host's if it has caught up, and otherwise 0.
+  // For a beat. `version` is the host's if its machine has a claim to its name, and otherwise 0.
   wire::Vow Make(Time now, Version version);
   // A matcher has the vow of that number.
   void OnTaken(Matcher by, uint64_t number);

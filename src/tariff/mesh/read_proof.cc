@@ -10,19 +10,16 @@ namespace {
 // The same keys sign versions and in TLS, where no statement begins so.
 std::string Statement(const std::string& nonce, const wire::ReadReply& reply) {
   const wire::ReadProof& proof = reply.proof();
-  return "Tariff read " +
-         Digest({MerkleTree::RootOf(nonce, proof.signature().path()), absl::StrCat(proof.fleet()),
-                 absl::StrCat(proof.version()), reply.partial() ? "partial" : "whole"});
+  return "Tariff read " + Digest({MerkleTree::RootOf(nonce, proof.signature().path()),
+                                  absl::StrCat(proof.fleet()), absl::StrCat(proof.version()), "whole"});
 }
 
 }  // namespace
 
-wire::ReadReply AnswerRead(Notary* notary, const wire::ReadRequest& request, const Snapshot& found,
-                           bool partial) {
+wire::ReadReply AnswerRead(Notary* notary, const wire::ReadRequest& request, const Snapshot& found) {
   wire::ReadReply reply;
   reply.set_id(request.id());
   reply.set_version(Number(found.version()));
-  reply.set_partial(partial);
   wire::ReadProof& proof = *reply.mutable_proof();
   proof.set_fleet(found.state().fleet());
   proof.set_version(reply.version());

@@ -20,9 +20,8 @@ namespace tariff {
 
 inline constexpr size_t kNonceBytes = 32;
 
-wire::ReadReply AnswerRead(Notary* notary, const wire::ReadRequest& request, const Snapshot& found,
-                           bool partial);
-// Whether a coordinator vouches for the reply's `proof` and `partial`, in answer to this nonce.
+wire::ReadReply AnswerRead(Notary* notary, const wire::ReadRequest& request, const Snapshot& found);
+// Whether a coordinator vouches for the reply's `proof`, in answer to this nonce.
 bool IsProven(Notary* notary, const std::string& nonce, const wire::ReadReply& reply);
 
 }  // namespace tariff

@@ -130,7 +130,7 @@ void RouterRole::OnReadReply(Time now, const wire::ReadReply& reply) {
   if (Version{std::max(reply.version(), reply.proof().version())} > version()) return;
   if (reply.proof().fleet() != self().fleet() || !IsProven(network().notary(), nonces_->root(), reply))
     return;
-  reply.partial() ? OnPartialRead(now, reply) : FinishRead(now, reply);
+  FinishRead(now, reply);
 }
 
 void RouterRole::Read(Time now) {
@@ -163,10 +163,6 @@ void RouterRole::StartRead(Time now) {
 void RouterRole::OnUplinkTick(Time now) {
   if (now < retry_at_) return;
   const Peer* uplink = PickUplink(now);
-  // A coordinator that has caught up may at least give a partial read.
-  for (const Peer* peer : coordinators()) {
-    if (uplink == nullptr && peer->beat.vouches() && peer->IsFresh(now)) uplink = peer;
-  }
   retry_at_ = now + (uplink != nullptr ? kReadRetry : kUplinkRetry);
   if (uplink == nullptr) return;
   wire::Message message;

@@ -48,8 +48,6 @@ class RouterRole : public MeshRole {
   void Read(Time now);
   // The node's version is now at least any that a router had before Read.
   virtual void OnRead(Time /*now*/) {}
-  // It is at least that of half of the coordinators. The read goes on.
-  virtual void OnPartialRead(Time /*now*/, const wire::ReadReply& /*reply*/) {}
 
   // It may have to report and read through that neighbour.
   bool ReliesOn(Time now, const Peer& peer) const final {

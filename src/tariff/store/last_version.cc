@@ -23,10 +23,12 @@ fs::path Variable(const char* name) {
   return value != nullptr ? value : "";
 }
 
-fs::path DefaultFolder(const StoreAccess& store) {
-  if (fs::path own = Variable("STATE_DIRECTORY"); !own.empty() || store.prefix.empty()) return own;
-  const fs::path state = Variable("XDG_STATE_HOME");
-  return (state.empty() ? Variable("HOME") / ".local/state" : state) / "tariff";
+// Empty if the environment names none.
+fs::path DefaultFolder() {
+  if (fs::path own = Variable("STATE_DIRECTORY"); !own.empty()) return own;
+  if (const fs::path state = Variable("XDG_STATE_HOME"); !state.empty()) return state / "tariff";
+  const fs::path home = Variable("HOME");
+  return home.empty() ? home : home / ".local/state/tariff";
 }
 
 // The file may also hold comments and revocations, and has two authorities while one replaces the other.
@@ -45,10 +47,10 @@ std::vector<std::string> Authorities(const fs::path& file) {
 absl::StatusOr<LastVersion> LastVersion::Open(const fs::path& folder, const std::string& coordinator,
                                               const StoreAccess& store) {
   LastVersion disk;
-  disk.folder_ = folder.empty() ? DefaultFolder(store) : folder;
+  disk.folder_ = folder.empty() ? DefaultFolder() : folder;
   disk.coordinator_ = coordinator;
   disk.store_ = store;
-  if (disk.folder_.empty()) return disk;
+  if (disk.folder_.empty()) return absl::InvalidArgumentError("HOME is not set; give --data a folder");
   std::error_code error;
   fs::create_directories(disk.folder_, error);
   if (!error && access(disk.folder_.c_str(), W_OK) != 0) error.assign(errno, std::generic_category());
@@ -60,8 +62,7 @@ absl::StatusOr<LastVersion> LastVersion::Open(const fs::path& folder, const std:
   if (!folder.empty()) return absl::InvalidArgumentError("--data: " + why);
   // One that has turned read-only may hold the only copy of a change.
   if (disk.LastFleet() != 0) return disk;
-  spdlog::warn("{}; give --data a folder, or a change that etcd loses may go unnoticed", why);
-  return LastVersion();
+  return absl::InvalidArgumentError(why + "; give --data a folder");
 }
 
 // Coordinators of several fleets may share the folder, and a name may hold any character.

@@ -13,12 +13,11 @@ namespace tariff::store {
 // looks like one that never had that version.
 class LastVersion {
  public:
-  // Fails if `folder` cannot be written. If it is empty, systemd's state directory is used. Without that, an
-  // etcd that has no guards gets the user's, and a guarded store none.
+  // Fails if `folder` cannot be written. If it is empty, systemd's state directory is used, or else the
+  // user's.
   static absl::StatusOr<LastVersion> Open(const std::filesystem::path& folder, const std::string& coordinator,
                                           const StoreAccess& store);
 
-  bool has_folder() const { return !folder_.empty(); }
   // It blocks, and any one thread at a time may call it.
   absl::Status Save(const Snapshot& version) const;
   // Null if there is none. A damaged one is logged.
@@ -31,7 +30,6 @@ class LastVersion {
   std::vector<std::filesystem::path> FleetFiles() const;
   std::filesystem::path FileOf(uint64_t fleet) const;
 
-  // Empty if nothing is kept.
   std::filesystem::path folder_;
   std::string coordinator_;
   StoreAccess store_;

@@ -100,7 +100,7 @@ volumeClaimTemplates:
 {{- define "tariff.howToClaim" -}}
 {{- with lookup "apps/v1" "StatefulSet" .Release.Namespace (print .Release.Name "-coordinator") }}
 {{- if not .spec.volumeClaimTemplates -}}
-The coordinators have no volumes, so a change that the store loses can go unnoticed. Run `kubectl -n {{ .metadata.namespace }} delete statefulset {{ .metadata.name }} --cascade=foreground`, and upgrade again at once. The fleet serves meanwhile.
+The coordinators have no volumes, so each new pod starts with an empty folder. Run `kubectl -n {{ .metadata.namespace }} delete statefulset {{ .metadata.name }} --cascade=foreground`, and upgrade again at once. The fleet serves meanwhile.
 {{- end }}
 {{- end }}
 {{- end }}

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <memory>
+#include <set>
 #include <utility>
 
+#include "absl/strings/str_join.h"
 #include "tariff/live/live_page.h"
 #include "tariff/net/errands.h"
 #include "tariff/node/seed.h"
@@ -15,12 +17,22 @@
 namespace tariff {
 namespace {
 
+constexpr Duration kTroublePeriod = std::chrono::seconds(2);
+
+std::string ListMembers(const Snapshot& version) {
+  std::set<std::string> names;
+  for (const auto& [name, region] : version.state().coordinators()) names.insert(name);
+  return absl::StrJoin(names, ", ");
+}
+
 void UseFolder(const store::LastVersion& disk, const Loop& loop, CoordinatorConfig& config) {
   config.load = [disk](std::optional<uint64_t> fleet) {
     return disk.Load(fleet ? *fleet : disk.LastFleet());
   };
-  config.save = [disk, post = loop.Poster(), works = std::make_shared<bool>(true)](
-                    const SnapshotPtr& version, const Store::Callback<bool>& done) {
+  config.save = [disk, post = loop.Poster(), works = std::make_shared<bool>(true), logged = std::string()](
+                    const SnapshotPtr& version, const Store::Callback<bool>& done) mutable {
+    if (const std::string members = ListMembers(*version); std::exchange(logged, members) != members)
+      spdlog::info("the coordinators that vote are {}", members);
     RunErrand([=] {
       const absl::Status saved = disk.Save(*version);
       post([=] {
@@ -62,7 +74,7 @@ absl::Status RunCoordinator(Node& node, CoordinatorOptions options) {
   const absl::StatusOr<store::LastVersion> disk =
       store::LastVersion::Open(options.data, options.role.name, options.store);
   if (!disk.ok()) return disk.status();
-  if (disk->has_folder()) UseFolder(*disk, node.loop(), options.role);
+  UseFolder(*disk, node.loop(), options.role);
   // So that all coordinators can be given the same list.
   std::erase(options.role.peers, options.listen);
   options.role.seed = node.seed();
@@ -74,6 +86,15 @@ absl::Status RunCoordinator(Node& node, CoordinatorOptions options) {
   const std::unique_ptr<Coordinator> coordinator =
       options.make(std::move(options.role), node.network(), **store);
   const LivePage page(node.loop(), node.http(), [&](Time now) { return coordinator->Status(now); });
+  std::string said;
+  Timer log_trouble(node.loop(), [&](Time now) {
+    log_trouble.Set(now + kTroublePeriod);
+    const std::string trouble = coordinator->Trouble();
+    if (std::exchange(said, trouble) == trouble) return;
+    if (trouble.empty()) return spdlog::info("this coordinator takes changes again");
+    spdlog::warn("this coordinator {}", trouble);
+  });
+  log_trouble.Set(Now() + kTroublePeriod);
   node.Run(*coordinator);
   return outcome;
 }

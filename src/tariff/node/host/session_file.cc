@@ -12,6 +12,7 @@
 #include <functional>
 #include <string>
 #include <system_error>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -19,6 +20,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "absl/strings/str_split.h"
 #include "tariff/budget/terms.h"
 #include "tariff/disk/descriptor.h"
 #include "tariff/disk/files.h"
@@ -58,6 +60,18 @@ bool IsPrivate(const fs::path& folder) {
   return S_ISDIR(facts.st_mode) && facts.st_uid == geteuid() && (facts.st_mode & (S_IWGRP | S_IWOTH)) == 0;
 }
 
+std::vector<fs::path> FilesIn(const fs::path& folder) {
+  std::vector<fs::path> files;
+  std::error_code error;
+  for (fs::directory_iterator it(folder, error), end; it != end; it.increment(error))
+    files.push_back(it->path());
+  return files;
+}
+
+bool HasExpired(fs::file_time_type written) {
+  return written < fs::file_time_type::clock::now() - budget::kFloorTerm;
+}
+
 // Whoever had the lock before may have removed the file.
 bool Lock(const Descriptor& file) {
   struct stat facts {};
@@ -71,12 +85,12 @@ class SessionFile final : public budget::SessionMemory {
     if (!IsPrivate(folder_)) return;
     std::error_code error;
     std::vector<std::pair<fs::file_time_type, fs::path>> files;
-    for (fs::directory_iterator it(folder_, error), end; it != end; it.increment(error)) {
-      if (const auto written = it->last_write_time(error); !error) files.emplace_back(written, it->path());
+    for (const fs::path& path : FilesIn(folder_)) {
+      if (const auto written = fs::last_write_time(path, error); !error) files.emplace_back(written, path);
     }
     std::ranges::sort(files, std::greater());
     for (const auto& [written, path] : files) {
-      const bool expired = written < fs::file_time_type::clock::now() - budget::kFloorTerm;
+      const bool expired = HasExpired(written);
       if (!expired && (file_ || !path.filename().string().starts_with(prefix_))) continue;
       Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
       if (!Lock(file)) continue;
@@ -140,28 +154,37 @@ class SessionFile final : public budget::SessionMemory {
   bool warned_ = false;
 };
 
-class VersionFile final : public VersionMemory {
+// Two processes in one name share this, and a lock would let a paused one stop the others. So each write
+// makes a file whose name is its content, and only then removes those that add nothing to it.
+class VersionFiles final : public VersionMemory {
  public:
-  VersionFile(fs::path folder, const HostConfig& host)
+  VersionFiles(fs::path folder, const HostConfig& host)
       : folder_(std::move(folder)),
-        prefix_(Prefix("version", Digest({BootId(), host.region, host.hardware, LastingName(host)}))),
-        warns_(!host.matchers.empty()) {}
-
-  std::optional<Version> Load(uint64_t fleet) const override {
-    uint64_t number = 0;
-    if (!IsPrivate(folder_) || !absl::SimpleAtoi(ReadFile(PathOf(fleet), kPage).value_or(""), &number))
-      return std::nullopt;
-    return Version{number};
+        prefix_(Prefix(kKind, Digest({BootId(), host.region, host.hardware, LastingName(host)}))),
+        warns_(!host.matchers.empty()) {
+    if (!IsPrivate(folder_)) return;
+    std::error_code error;
+    for (const fs::path& path : FilesIn(folder_)) {
+      const fs::file_time_type written = fs::last_write_time(path, error);
+      if (!error && path.filename().string().starts_with(kKind) && HasExpired(written))
+        fs::remove_all(path, error);
+    }
   }
 
-  void Store(uint64_t fleet, Version version) override {
-    // Two processes in one name share the file, and one that lags must not lower it.
-    version = std::max(version, Load(fleet).value_or(Version{}));
+  Remembered Load(uint64_t fleet) const override {
+    Remembered all;
+    if (!IsPrivate(folder_)) return all;
+    for (const fs::path& file : FilesIn(PathOf(fleet))) all.Merge(Parse(file.filename()));
+    return all;
+  }
+
+  void Store(uint64_t fleet, const Remembered& served) override {
     mkdir(folder_.c_str(), S_IRWXU);
     if (IsPrivate(folder_)) {
-      if (ReplaceFile(PathOf(fleet), absl::StrCat(Number(version))).ok()) return;
+      if (Write(PathOf(fleet), served)) return;
       // An earlier version must not pass for the last.
-      unlink(PathOf(fleet).c_str());
+      std::error_code ignored;
+      fs::remove_all(PathOf(fleet), ignored);
     }
     if (std::exchange(warns_, false)) {
       spdlog::warn(
@@ -171,6 +194,39 @@ class VersionFile final : public VersionMemory {
   }
 
  private:
+  static constexpr const char* kKind = "versions";
+
+  static std::string NameOf(const Remembered& served) {
+    return absl::StrCat(Number(served.version), "-", Number(served.claim), "-",
+                        absl::BytesToHexString(served.tip.SerializeAsString()));
+  }
+
+  static Remembered Parse(const std::string& name) {
+    const std::vector<std::string> parts = absl::StrSplit(name, '-');
+    uint64_t version = 0;
+    uint64_t claim = 0;
+    wire::LineageTip tip;
+    if (parts.size() != 3 || !absl::SimpleAtoi(parts[0], &version) || !absl::SimpleAtoi(parts[1], &claim) ||
+        !tip.ParseFromString(absl::HexStringToBytes(parts[2])))
+      return {};
+    return {Version{version}, tip, Version{claim}};
+  }
+
+  static bool Write(const fs::path& folder, Remembered served) {
+    mkdir(folder.c_str(), S_IRWXU);
+    const std::vector<fs::path> earlier = FilesIn(folder);
+    for (const fs::path& file : earlier) served.Merge(Parse(file.filename()));
+    const fs::path own = folder / NameOf(served);
+    if (!Descriptor(open(own.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR))) return false;
+    // Two writers may order equal records either way, and must not remove each other's.
+    const auto rank = [](const Remembered& it) { return std::tuple(it.version, it.claim, it.tip.version()); };
+    for (const fs::path& file : earlier) {
+      if (rank(Parse(file.filename())) < rank(served)) unlink(file.c_str());
+    }
+    utimensat(AT_FDCWD, folder.c_str(), nullptr, 0);
+    return true;
+  }
+
   fs::path PathOf(uint64_t fleet) const { return folder_ / absl::StrCat(prefix_, absl::Hex(fleet)); }
 
   fs::path folder_;
@@ -191,7 +247,7 @@ std::shared_ptr<budget::SessionMemory> OpenSessionFile(fs::path folder, const Ho
 }
 
 std::shared_ptr<VersionMemory> OpenVersionFile(fs::path folder, const HostConfig& host) {
-  return std::make_shared<VersionFile>(std::move(folder), host);
+  return std::make_shared<VersionFiles>(std::move(folder), host);
 }
 
 }  // namespace tariff

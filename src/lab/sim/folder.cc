@@ -1,0 +1,25 @@
+#include "lab/sim/folder.h"
+
+namespace tariff::lab::sim {
+
+void Folder::Attach(Machine& machine, CoordinatorConfig& config) {
+  if (!lasts) saved = nullptr;
+  // As from a file: no signature comes back with it.
+  config.load = [this](std::optional<uint64_t> fleet) -> SnapshotPtr {
+    if (!saved || saved->state().fleet() != fleet.value_or(saved->state().fleet())) return nullptr;
+    return Snapshot::Make(saved->state()).value();
+  };
+  config.save = [this, &machine](const SnapshotPtr& version, const Store::Callback<bool>& done) {
+    machine.After(flush, [this, version, done](Time now) {
+      if (!full) saved = version;
+      if (!first) first = saved;
+      done(now, !full);
+    });
+  };
+}
+
+void Folder::Swap(Event::Disk disk) {
+  if (disk != Event::Disk::kKept) saved = disk == Event::Disk::kOld ? first : nullptr;
+}
+
+}  // namespace tariff::lab::sim

@@ -26,6 +26,14 @@ TEST(Attachment, GoesDownTheListAtOnceAndBackAfterAWait) {
   EXPECT_EQ(host.NextWake(), kNever);
 }
 
+TEST(Attachment, GoesBackAtOnceUnlessItHasSettled) {
+  Attachment host(1);
+  host.Update(kStart, Candidates{{"b", true, true}});
+  EXPECT_FALSE(host.Update(kStart, Candidates{{"a", true, false}, {"b", true, true}}, /*settled=*/false));
+  EXPECT_TRUE(host.Update(kStart, Candidates{{"a", true, true}, {"b", true, true}}, /*settled=*/false));
+  EXPECT_EQ(host.matcher(), "a");
+}
+
 TEST(Attachment, WaitsForItsOwnMatcherWhileNoOtherCanFeedIt) {
   Attachment host(1);
   EXPECT_TRUE(host.Update(kStart, Candidates{{"a", true, false}, {"b", true, false}}));

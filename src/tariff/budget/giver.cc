@@ -277,14 +277,19 @@ bool Giver::Recovering(Time now) const {
 
 std::vector<Giver::Bidder> Giver::Bidders(Time now) const {
   std::vector<Bidder> bidders;
+  // A matcher that returns lists hosts that left long ago. No other's share may yield to their part.
+  const bool counts_twice = Count(now).live > 1 + kRounding;
   for (const auto& [matcher, account] : accounts_) {
     if (!account.Live(now)) continue;
     const double most = Within(account.last.most(), account.Weighted(account.lanes + account.waiting));
     const double reach = stretch_ > 1 ? account.Weighted(account.lanes) : HUGE_VAL;
     const auto in_lanes = [&](double share) { return std::min(share * lanes_ / stretch_, reach); };
+    // The part of hosts that have left has gone with them, though escrows still name the whole.
+    double floor = account.Shrunk(now, account.floor.At(now));
+    if (counts_twice && account.complete) floor = std::min(floor, account.spread.At(now) * account.lanes);
     bidders.push_back({matcher, account.region,
                        Within(account.last.need(), account.Weighted(account.lanes + account.waiting)), most,
-                       in_lanes(account.floor.At(now)), in_lanes(account.Count(now))});
+                       in_lanes(floor), in_lanes(account.Count(now))});
   }
   return bidders;
 }
@@ -347,6 +352,15 @@ bool Giver::AwaitsEntry(Time now) const {
     return now < account.echo.heard_at + kSilence &&
            (!account.entry ||
             (account.Live(now) && account.waiting > 0 && account.floor.At(now) > *account.entry));
+  });
+}
+
+bool Giver::StoresTooLittle(Time now) const {
+  return std::ranges::any_of(accounts_, [&](const auto& named) {
+    const Account& account = named.second;
+    return account.Live(now) && account.entry &&
+           std::min(account.aimed_floor, kHeadroom * account.last.need() / lanes_) >
+               *account.entry * (1 + kWorthSending);
   });
 }
 

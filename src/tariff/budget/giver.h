@@ -68,6 +68,8 @@ class Giver {
   void SetSilentSpend(std::map<std::string, double> lanes) { silent_spend_ = std::move(lanes); }
   // Whether a matcher that is heard waits for its name or its floor to be stored.
   bool AwaitsEntry(Time now) const;
+  // Whether a live matcher's stored floor leaves its baselines no headroom, and the cap has room for more.
+  bool StoresTooLittle(Time now) const;
   // In lanes. The lease includes the floor.
   void Aim(const std::string& matcher, double lease, double floor);
 

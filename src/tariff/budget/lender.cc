@@ -604,7 +604,9 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
       silent_floor = std::max(silent_floor, session.escrowed[scope].At(now));
       silent_lanes += session.lanes * session.lane_weight;
     }
-    if (session.most > 0 && now < session.present_until)
+    // One that is still starting counts too. A spread for the first few would stay held for an escrow's term,
+    // and strand too much for each host that is lost meanwhile.
+    if ((session.most > 0 || session.out_at == kLongAgo) && now < session.present_until)
       holding.set_fit_lanes(holding.fit_lanes() + session.lanes);
     if (session.admitted[scope]) {
       admitted_lanes += session.lanes;

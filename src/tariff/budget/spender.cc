@@ -90,7 +90,7 @@ Shelter Spender::ShelterAt(Time now, const std::string& matcher, bool takes_host
   if (!wants_lodging_ || matcher != home()) return takes_lodgers && CanLodge(now, matcher) ? kHeir : kNone;
   // An heir that has just begun to lend would not let it go for a second.
   const bool served = state_.has_lodging() && rise_;
-  return !served || ((takes_hosts || takes_lodgers) && now >= served_at_ + kSilence) ? kHome : kHomeLater;
+  return !served || ((takes_hosts || takes_lodgers) && now >= leaves_heir_at()) ? kHome : kHomeLater;
 }
 
 bool Spender::Moving() const {

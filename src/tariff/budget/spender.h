@@ -47,6 +47,8 @@ class Spender {
   const std::string& heir() const { return state_.lodging().matcher(); }
   // The flags are those of that matcher's beat.
   Shelter ShelterAt(Time now, const std::string& matcher, bool takes_hosts, bool takes_lodgers) const;
+  // A lodger's home is a shelter from then on, if it takes hosts or lodgers.
+  Time leaves_heir_at() const { return served_at_ + kSilence; }
 
   // Call it after MoveTo. If the host needs the leave of heir(), this is the message that asks for it.
   std::optional<wire::Session> CheckOut(Time now);

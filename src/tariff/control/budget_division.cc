@@ -158,13 +158,14 @@ std::vector<double> PresentLanes(const Supply& supply) {
 
 // Prices in an overload tell how far a region is oversold, and not where lane time answers the most. So the
 // reserves take all that silent hosts do not hold.
-std::vector<double> ShortReserves(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> bids) {
+std::vector<double> ShortReserves(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> bids,
+                                  std::span<const double> present) {
   std::vector<double> demand(supply.budgets.regions.size());
   for (const Bid& bid : bids) demand[bid.key.entry_region()] += bid.rate;
   std::vector<BaselineSource> sources = BaselineSources(snapshot, supply, bids);
   std::erase_if(sources, [](const BaselineSource& source) { return source.yield == 0; });
-  return DivideForBaselines(snapshot.policy(), sources, std::move(demand), supply.budgets,
-                            PresentLanes(supply), TimesLeft(bids, snapshot.policy().regions_size()));
+  return DivideForBaselines(snapshot.policy(), sources, std::move(demand), supply.budgets, present,
+                            TimesLeft(bids, snapshot.policy().regions_size()));
 }
 
 // Gateways send nothing to a region without allowance, so its users go uncounted unless another is in reach.
@@ -213,7 +214,7 @@ std::vector<Duration> TimesLeft(std::span<const Bid> bids, int regions) {
   return times;
 }
 
-void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& supply) {
+void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& supply, bool afresh) {
   const size_t regions = supply.budgets.regions.size();
   // By entry region, and then for the fleet.
   std::vector<Baselines> baselines(regions + 1);
@@ -236,7 +237,7 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
   // Less can be spared while a fast class's allowance is on loan to a slow one.
   const std::vector<double> lent = Loads(supply, baselines, even, SharedLanes);
   const std::vector<double> when_short =
-      loads.back() > kBusyLoad ? ShortReserves(snapshot, supply, bids) : even;
+      loads.back() > kBusyLoad ? ShortReserves(snapshot, supply, bids, afresh ? even : granted) : even;
   const std::vector<double> usual =
       UsualReserves(snapshot, Origins(snapshot, bids, supply, live), even, granted);
   for (size_t region = 0; region < regions; ++region) {

@@ -25,8 +25,9 @@ struct Division {
 };
 
 // Sets the regions' reserves, and the loads. Where the baselines do not fit, lane time that is kept on slow
-// hardware means refusals now, so the reserves and the lots' least allowances shrink.
-void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& supply);
+// hardware means refusals now, so the reserves and the lots' least allowances shrink. Such a division
+// favours the present one, unless it is made `afresh`.
+void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& supply, bool afresh = false);
 
 // By entry region: the time that nearly all of its requests have left, or 0 if it has none.
 std::vector<Duration> TimesLeft(std::span<const Bid> bids, int regions);

@@ -40,6 +40,11 @@ std::vector<double> Headcount::Capacities(const std::vector<double>& allowances)
   return capacities;
 }
 
+bool HasSeenDemand(const wire::Plan& plan) {
+  return std::ranges::any_of(plan.regions(),
+                             [](const wire::Plan::Region& region) { return region.demand() > 0; });
+}
+
 Headcount CountHeads(Time now, const Snapshot& snapshot, const ReportBook& reports,
                      const LaneTotals& stranded, bool busy) {
   const int regions = snapshot.policy().regions_size();
@@ -65,8 +70,7 @@ Headcount CountHeads(Time now, const Snapshot& snapshot, const ReportBook& repor
   for (const Seller& seller : supply.sellers)
     class_lanes[{seller.region, seller.hardware}] += seller.live_lanes;
   // Wishes from before any demand show only which hosts were up. Equal prices would keep them for good.
-  const bool informed = std::ranges::any_of(
-      snapshot.plan().regions(), [](const wire::Plan::Region& region) { return region.demand() > 0; });
+  const bool informed = HasSeenDemand(snapshot.plan());
   // By product and region.
   std::vector<Lot*> mainstays(regions * snapshot.pipelines().all().size());
   for (Lot& lot : supply.lots) {

@@ -20,6 +20,8 @@ struct Headcount {
   std::vector<double> Capacities(const std::vector<double>& allowances) const;
 };
 
+bool HasSeenDemand(const wire::Plan& plan);
+
 // Counts the hosts that matchers report, whatever the policy expects. `stranded` may have no regions. A pool
 // can be closed only while the fleet is `busy`.
 Headcount CountHeads(Time now, const Snapshot& snapshot, const ReportBook& reports,

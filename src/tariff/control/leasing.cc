@@ -122,7 +122,11 @@ std::optional<google::protobuf::RepeatedPtrField<wire::Cap>> Leasing::ProposeFlo
   Follow(now);
   if (givers_.empty()) return std::nullopt;
   bool changed = rolls_.NeedsVersion(now);
-  if (!anyway && !changed && now < proposed_at_ + kFloorsGap && !AwaitsEntry(now)) return std::nullopt;
+  // Should the planner die, a floor that lags behind growing baselines would refuse them until the next one.
+  const bool urgent =
+      std::ranges::any_of(givers_, [&](const auto& giver) { return giver.second.StoresTooLittle(now); });
+  const Duration gap = urgent ? budget::kHoldingPeriod : kFloorsGap;
+  if (!anyway && !changed && now < proposed_at_ + gap && !AwaitsEntry(now)) return std::nullopt;
   auto caps = mesh_.snapshot()->state().caps();
   for (wire::Cap& cap : caps) {
     budget::Giver* giver = Find(cap.region());

@@ -131,7 +131,9 @@ std::optional<wire::State> Planner::Replan(Time now, const SnapshotPtr& version,
   solved_at_ = now;
 
   std::vector<Bid> bids = demand.Bids(snapshot);
-  SetMinimums(snapshot, bids, census.supply);
+  first_counts_ |= !HasSeenDemand(snapshot.plan());
+  SetMinimums(snapshot, bids, census.supply, /*afresh=*/first_counts_);
+  first_counts_ &= !census.supply.loads_settled;
   KeepProbes(snapshot, census.supply);
   const bool seeks_models = census.supply.loads_settled && now - sought_models_at_ >= kModelsGap;
   if (seeks_models) sought_models_at_ = now;

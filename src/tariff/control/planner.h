@@ -55,6 +55,8 @@ class Planner {
   Time counted_at_ = kLongAgo;
   Time sought_models_at_ = kLongAgo;
   Time busy_since_ = kNever;
+  // The last plan's division rests on the first counts of demand, or on none. Chance skews those.
+  bool first_counts_ = false;
   // A fading count, as of the last plan.
   double recent_plans_ = 0;
   Time planned_at_ = kLongAgo;

@@ -17,6 +17,8 @@ class Allowance {
   virtual membership::Place place() const = 0;
   virtual void MoveTo(Time now, const membership::Place& place) = 0;
   virtual membership::Shelter ShelterAt(Time now, const Peer& matcher) const = 0;
+  // When the shelter at a lodger's home can change, though nothing is heard.
+  virtual Time leaves_heir_at() const = 0;
   // The host is stopping in order.
   virtual void Finish(Time now) = 0;
   // False if the host could spend nothing under that matcher's version.

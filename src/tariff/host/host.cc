@@ -255,6 +255,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
          return allowance_->CanBeFedBy(matcher) && fence_.Allows(matcher.hello.name(), matcher.beat);
        },
        [this](Time now, const Peer& matcher) { return allowance_->ShelterAt(now, matcher); },
+       [this] { return allowance_->leaves_heir_at(); },
        [this](Time now, const membership::Place& place) { allowance_->MoveTo(now, place); },
        [this](Time now) { return !current_ || catching_up_->Bound(now); },
        [this] { return shelf_.only_finishes(); },

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "tariff/budget/terms.h"
 #include "tariff/membership/groups.h"
 #include "tariff/mesh/tenant_load.h"
 
@@ -19,6 +20,8 @@ constexpr Duration kMissedBeat = FromMillis(800);
 // more handshakes would only make it slower.
 constexpr Duration kHandshake = FromMillis(100);
 constexpr Duration kFirstHandshake = FromMillis(500);
+// By then gateways have gone back to a matcher that only stalled, if they ever will.
+constexpr Duration kTakeOver = FromMillis(500);
 
 }  // namespace
 
@@ -59,6 +62,16 @@ void MatcherLinks::OnMessage(Time now, const Peer& peer, const wire::Message& me
   for (Peer* other : mesh_.peers()) {
     if (other != &peer && other->beat.has_tenants()) mesh_.SendBeat(now, *other);
   }
+}
+
+// A standby that some hosts have moved to goes on feeding the rest, and gateways prefer it since it has all.
+// Those would then stay for good with a matcher that has no work for them.
+void MatcherLinks::OnOthersWork(Time now, const Peer& from) {
+  doubted_at_ = now;
+  if (std::exchange(feeder_, from.link) != from.link) feeder_since_ = now;
+  const bool has_own_hosts = from.beat.cell().stands_by_for().empty();
+  const bool taken_over = !capped_ && has_own_hosts && now >= feeder_since_ + kTakeOver;
+  if (!std::exchange(taken_over_, taken_over) && taken_over) wake_at_ = now;
 }
 
 void MatcherLinks::FillBeat(Time now, const Peer& to, wire::Beat& beat) const {
@@ -215,7 +228,9 @@ bool MatcherLinks::Shuns(Time now, const Peer& other) const {
     return peer->beat.takes_hosts() && peer->clock.round_trip().known() &&
            peer->trip() + StandingDelay::kLeast < other.round_trip();
   });
-  if (slow || &other == attached_) return slow;
+  if (slow) return true;
+  if (taken_over_) return other.link != feeder_;
+  if (&other == attached_) return false;
   // One that has stalled may well again.
   if (other.hello.name() == stalled_ && now < stalled_at_ + membership::kRegistration) return true;
   // The whole shard has a matcher to itself, and the two would only change places.
@@ -232,6 +247,14 @@ void MatcherLinks::Attach(Time now) {
     mesh_.SendBeats(now);
   }
   const bool fed = Answers(now, attached_);
+  // A starting fleet's list grows for a moment. A new host follows it, if it can before it is lent anything.
+  const bool is_new = now < new_until_;
+  const bool waits_anyway = is_new && fed && !attached_->beat.takes_hosts();
+  // After a restore, the planner may have room for no matcher until it hears of the hosts. One whose escrow
+  // has ended has nothing to wait for at its old matcher.
+  unfed_since_ = fed ? kNever : std::min(unfed_since_, now);
+  const bool deserted = capped_ && !attachment_.place().lodges &&
+                        now - budget::kEscrowTerm > std::max(unfed_since_, in_touch_since_);
   std::vector<Candidate> candidates;
   for (const membership::Member& member : order_) {
     const auto wanted = wanted_.find(member.name);
@@ -244,8 +267,9 @@ void MatcherLinks::Attach(Time now) {
     const bool shunned =
         fed && !attachment_.place().lodges && attached_->beat.takes_hosts() && Shuns(now, *peer);
     const bool fresh = !capped_ || peer->beat.echo_us() >= Stamp(orphaned_at_);
-    candidates.push_back({member.name, true,
-                          fresh && peer->beat.takes_hosts() && !shunned && hooks_.can_feed(*peer),
+    const bool may_wait = waits_anyway || (deserted && peer->beat.trusted() && peer->beat.unheard_us() == 0);
+    const bool takes_hosts = peer->beat.takes_hosts() || (may_wait && !peer->beat.leaving());
+    candidates.push_back({member.name, true, fresh && takes_hosts && !shunned && hooks_.can_feed(*peer),
                           hooks_.shelter(now, *peer)});
   }
   if (in_touch_since_ == kNever && !candidates.empty()) mesh_.Redial(now);
@@ -260,10 +284,20 @@ void MatcherLinks::Attach(Time now) {
   if (AwaitsBetter(now, candidates)) return;
   // Under a cap a host idles while it moves, so those of a shard take turns.
   attachment_.SetKey(capped_ ? own_key_ : shard_key_);
-  const bool moved = attachment_.Update(now, candidates);
+  // Hosts that lost all their matchers wait at whichever they saw fail last, and must find each other again.
+  const bool regroups = !capped_ && now - membership::kMoveHold < in_touch_since_;
+  const bool first = matcher().empty();
+  const bool moved = attachment_.Update(now, candidates, /*settled=*/!is_new && !regroups && !taken_over_);
   wake_at_ = std::min(wake_at_, attachment_.NextWake());
+  // Lodgers go back together. Each one's next beat could part them, and the heir can lend nothing to half.
+  if (const Time at = hooks_.leaves_heir_at(); attachment_.place().lodges && now < at)
+    wake_at_ = std::min(wake_at_, at);
   if (!moved) return;
-  if (attached_ != nullptr && !fed) std::tie(stalled_, stalled_at_) = std::pair(attached_->hello.name(), now);
+  if (first) new_until_ = now + membership::kMoveHold;
+  if (attached_ != nullptr && (!fed || taken_over_))
+    std::tie(stalled_, stalled_at_) = std::pair(attached_->hello.name(), now);
+  feeder_ = {};
+  taken_over_ = false;
   attached_ = Find(matcher());
   hooks_.on_move(now, attachment_.place());
   // Matchers fail together, so the new one must show at once that it runs.

@@ -20,6 +20,7 @@ class MatcherLinks {
     // Whether the host could spend anything under that matcher.
     std::function<bool(const Peer&)> can_feed;
     std::function<membership::Shelter(Time, const Peer&)> shelter;
+    std::function<Time()> leaves_heir_at;
     std::function<void(Time, const membership::Place&)> on_move;
     // Whether it needs its contacts' word, though a matcher answers.
     std::function<bool(Time)> needs_contacts;
@@ -42,7 +43,7 @@ class MatcherLinks {
   void OnPeerDown(Time now, const Peer& peer);
   // These three see all that a peer sends.
   void OnWork(Time now, const Peer& peer) {
-    &peer == attached_ ? vigil_.OnWork(now) : void(doubted_at_ = now);
+    &peer == attached_ ? OnOwnWork(now) : OnOthersWork(now, peer);
     OnHeard(now, peer);
   }
   void OnHeard(Time now, const Peer& peer) {
@@ -75,6 +76,13 @@ class MatcherLinks {
   bool Answers(Time now, const Peer* peer) const;
   Duration Timeout() const;
   Time AskAt() const;
+  void OnOwnWork(Time now) {
+    vigil_.OnWork(now);
+    new_until_ = kLongAgo;
+    feeder_ = {};
+    taken_over_ = false;
+  }
+  void OnOthersWork(Time now, const Peer& from);
   void Reorder();
   void Watch(Time now);
   void Relink(Time now);
@@ -114,6 +122,15 @@ class MatcherLinks {
   Time awaiting_since_ = kNever;
   // Some matcher has answered since then.
   Time in_touch_since_ = kNever;
+  // Its own has not, since then.
+  Time unfed_since_ = kNever;
+  // Until then it is new: it has only just chosen its first matcher, and has had no work.
+  Time new_until_ = kLongAgo;
+  // The matcher from which all its work has come since then, if that is not its own.
+  LinkId feeder_{};
+  Time feeder_since_ = kNever;
+  // That matcher has taken over its shard.
+  bool taken_over_ = false;
   // The last one that it left for its silence, and when.
   std::string stalled_;
   Time stalled_at_ = kLongAgo;

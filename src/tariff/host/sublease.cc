@@ -41,6 +41,7 @@ class Sublease final : public Allowance {
     return spender_.ShelterAt(now, matcher.hello.name(), matcher.beat.takes_hosts(),
                               matcher.beat.takes_lodgers());
   }
+  Time leaves_heir_at() const override { return spender_.leaves_heir_at(); }
   void Finish(Time now) override {
     // Without a planner nobody else could be given its place, so it leaves that to its next process.
     if (std::ranges::any_of(host_.peers(), [&](const Peer* peer) {

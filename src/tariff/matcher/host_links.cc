@@ -14,10 +14,15 @@ constexpr Duration kLinger = FromMillis(100);
 }  // namespace
 
 bool HostLinks::OthersWork() const {
+  const auto feeds = [&](uint64_t shard) {
+    return std::ranges::any_of(hosts_, [&](const auto& linked) {
+      return linked.second.matcher == name_ && linked.second.peer->beat.shard() == shard;
+    });
+  };
   return std::ranges::any_of(hosts_, [&](const auto& linked) {
-    const Host& host = linked.second;
-    return host.matcher != name_ && host.peer->beat.serving() && host.peer->beat.sublease().lanes() > 0 &&
-           host.peer->beat.host().spent_us() > 0;
+    const wire::Beat& beat = linked.second.peer->beat;
+    return linked.second.matcher != name_ && beat.serving() && beat.host().spent_us() > 0 &&
+           (beat.sublease().lanes() > 0 || (beat.matcher() != name_ && feeds(beat.shard())));
   });
 }
 

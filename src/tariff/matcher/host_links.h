@@ -23,7 +23,8 @@ class HostLinks {
   void Update(Time now);
 
   int attached() const { return attached_; }
-  // Whether some of the hosts that it sees work under a cap for another matcher.
+  // Whether some of the hosts that it sees work for another matcher, under a cap or in a shard of which
+  // it has the rest. It need not wait for those.
   bool OthersWork() const;
   // The matcher whose hosts most of the roster's are. Empty if they are its own.
   const std::string& stands_by_for() const { return stands_by_for_; }

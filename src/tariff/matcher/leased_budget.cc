@@ -128,7 +128,7 @@ class LeasedBudget final : public HostsBudget {
   void ForEachLessee(Visit visit);
   void OnSession(Time now, Peer& host, const wire::Session& session);
   bool TakesLodgers(Time now) const;
-  // Has the hosts that lodge here, or might, learn together where they should be.
+  // Has the hosts that lodge here, or might, or have no sublease, learn together where they should be.
   void Invite(Time now);
   void OnStatedLanes(Time now, const Peer& host);
   // Has that matcher's hosts find out whether it still runs, also those that rest.
@@ -143,6 +143,11 @@ class LeasedBudget final : public HostsBudget {
   double SeeOff(Time now);
   // Tells the lender what the baselines take.
   void StateNeed(Time now);
+  // Hosts that move together show their sessions moments apart. Were the first to get all, the work that has
+  // queued on the others would wait for those subleases to end. So while some are awaited, it lends only what
+  // the hosts that are here have, or had at their last matcher.
+  bool AwaitsHosts() const;
+  double LanesInHand(Time now);
   void Aim(Time now);
   bool HasFirstPart(Time now, const Peer& host, const Lessee& lessee) const;
   // Tells the roster how much work the host can take.
@@ -173,6 +178,7 @@ class LeasedBudget final : public HostsBudget {
   Time ungranted_at_ = kNever;
   // What Invite last found.
   bool took_lodgers_ = false;
+  bool took_hosts_ = false;
   bool admitted_ = false;
   // The answer to a lodger that checks out, while its beat is filled in.
   std::optional<wire::Deposit> release_;
@@ -395,12 +401,14 @@ bool LeasedBudget::TakesLodgers(Time now) const {
 void LeasedBudget::Invite(Time now) {
   const bool opens = !std::exchange(took_lodgers_, TakesLodgers(now)) && took_lodgers_;
   const bool admits = !std::exchange(admitted_, !took_lodgers_ && lender_.own().Admits()) && admitted_;
-  if (!opens && !admits) return;
+  const bool takes = !std::exchange(took_hosts_, lender_.own().TakesHosts(now)) && took_hosts_;
+  if (!opens && !admits && !takes) return;
   for (Peer* peer : matcher_.peers()) {
     const auto lessee = lessees_.find(peer->link);
-    if (peer->Is(wire::Hello::HOST) &&
-        (lessee == lessees_.end() ? opens : lender_.Portion(lessee->second.session).has_value()))
-      matcher_.SendBeat(now, *peer);
+    const bool invited = lessee == lessees_.end()
+                             ? opens || (takes && peer->beat.sublease().lanes() == 0)
+                             : (opens || admits) && lender_.Portion(lessee->second.session).has_value();
+    if (peer->Is(wire::Hello::HOST) && invited) matcher_.SendBeat(now, *peer);
   }
 }
 
@@ -516,6 +524,22 @@ double LeasedBudget::SeeOff(Time now) {
   return last ? 0 : leaving;
 }
 
+bool LeasedBudget::AwaitsHosts() const {
+  return std::ranges::any_of(matcher_.peers(), [&](const Peer* peer) {
+    return peer->beat.sublease().lanes() > 0 && peer->beat.matcher() == matcher_.self().name() &&
+           !lessees_.contains(peer->link);
+  });
+}
+
+double LeasedBudget::LanesInHand(Time now) {
+  double lanes = 0;
+  ForEachLessee([&](Roster::Place /*place*/, const Peer& host, const Lessee& lessee) {
+    const double brought = now < lessee.settles_at ? host.beat.sublease().lanes() : 0;
+    lanes += std::max(lender_.Part(lessee.session), brought) * WeightOf(host);
+  });
+  return lanes;
+}
+
 void LeasedBudget::Aim(Time now) {
   aim_at_ = kNever;
   const double leaving = SeeOff(now);
@@ -544,6 +568,10 @@ void LeasedBudget::Aim(Time now) {
   for (int step = 0; step < kStepsDown; ++step)
     lanes += lender_.Pool(now + step * kWindow / kStepsDown) / kStepsDown;
   lanes = std::min(lanes, lender_.Pool(now));
+  if (now < joined_at_ + kShortLease && AwaitsHosts()) {
+    lanes = std::min(lanes, LanesInHand(now));
+    aim_at_ = std::min(aim_at_, joined_at_ + kShortLease);
+  }
   lender_.own().AimBelow(now, lanes);
   const std::vector<double> wanted =
       FormCrews(lanes, hosts, Pools(now, lanes), needs_.Of(roster_.pools().products(), PoolWeights()));
@@ -558,7 +586,10 @@ void LeasedBudget::Aim(Time now) {
   size_t index = 0;
   ForEachLessee([&](Roster::Place place, const Peer& /*host*/, Lessee& lessee) {
     const bool counts = hosts[index].fitness != Fitness::kOut || step[index] > 0;
-    lessee.member = wanted[index] > 0 || (lessee.member && now < lessee.settles_at);
+    // Until a failed matcher's hosts are admitted, each can take only a sliver. Those that rested there must
+    // not join the crew for that, or the whole budget would be spread as thinly.
+    const bool stands_in = !lessee.member && now < std::min(lessee.settles_at, joined_at_ + kShortLease);
+    lessee.member = (wanted[index] > 0 && !stands_in) || (lessee.member && now < lessee.settles_at);
     lessee.round = round_;
     lender_.Aim(now, lessee.session, step[index++], counts ? roster_.MostAt(place) : 0);
   });

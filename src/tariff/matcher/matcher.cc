@@ -175,6 +175,8 @@ class Matcher final : public MatcherRole {
   bool serving_ = false;
   bool gathering_ = false;
   bool reported_serving_ = false;
+  // A report has gone to a coordinator, which then lists this matcher.
+  bool registered_ = false;
   std::string stands_by_for_;
   int hosts_told_ = 0;
   Duration lag_{};
@@ -380,6 +382,8 @@ void Matcher::OnPeerDown(Time now, Peer& peer) {
 
 void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   const bool from_host = peer.Is(wire::Hello::HOST);
+  // A neighbour may have given it a version before it had this link. Hosts choose by the list meanwhile.
+  if (!registered_ && peer.IsControl()) SendReport(now, Duration(1));
   if (from_host && message.has_beat()) {
     // One that has just moved here may have been kept waiting for a first cap.
     if (!CanWait(peer)) Offer(peer);
@@ -496,6 +500,7 @@ void Matcher::ReportArrival(Time now, const Peer& host) {
 void Matcher::SendReport(Time now, Duration unless_within) {
   if (!snapshot() || now < reported_at_ + unless_within) return;
   const Duration period = now - std::exchange(reported_at_, now);
+  registered_ |= !coordinators().empty();
   if (hosts_ahead_.Update(now, peers(), *snapshot())) Read(now);
   wire::Message message;
   wire::CellReport& report = *message.mutable_cell_report();

@@ -4,7 +4,7 @@
 
 namespace tariff::membership {
 
-bool Attachment::Update(Time now, std::span<const Candidate> candidates) {
+bool Attachment::Update(Time now, std::span<const Candidate> candidates, bool settled) {
   using enum Shelter;
   const auto first = [&](auto suits) {
     return std::ranges::find_if(candidates, [&](const Candidate& it) { return it.answers && suits(it); });
@@ -21,7 +21,7 @@ bool Attachment::Update(Time now, std::span<const Candidate> candidates) {
     return false;
   }
   // Lodgers go together, since an heir can lend nothing to a few.
-  if (fed && !place_.lodges) {
+  if (fed && settled && !place_.lodges) {
     move_at_ = std::min(move_at_, now + wait_);
     if (now < move_at_) return false;
   }

@@ -37,9 +37,9 @@ class Attachment {
     wait_ = kMoveHold + FromSeconds(Seconds(kMoveSpread) * Random::ToUnit(Random::Mix(key)));
   }
 
-  // `candidates` are in the Placement's order. Call it when one changes, and at NextWake. Returns whether it
-  // has moved.
-  bool Update(Time now, std::span<const Candidate> candidates);
+  // `candidates` are in the Placement's order. Call it when one changes, and at NextWake. A host that is not
+  // `settled` loses nothing by a move, and makes it at once. Returns whether it has moved.
+  bool Update(Time now, std::span<const Candidate> candidates, bool settled = true);
   // Empty until one has answered.
   const std::string& matcher() const { return place_.matcher; }
   const Place& place() const { return place_; }

@@ -251,6 +251,30 @@ TEST_F(Rule, AfterAFaultARequestWithOneChanceGoesToTwoRegions) {
   EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "0 send 1 b", "0 send 1 c"));
 }
 
+TEST_F(Rule, APeerWhoseRequestWentToTwoRegionsIsProbedOnceItIsOverdue) {
+  AddPeer(0, 75ms);
+  Upstream& b = AddPeer(1, 95ms);
+  dispatcher_.Eject(now_, AddPeer(2));
+  Sent();
+  Request();
+  Wait(100ms);
+  Answer(b, 1);
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "0 send 1 b", "88 probe a", "100 cancel 1 a"));
+}
+
+TEST_F(Rule, TheLastTwoCopiesOfARequestGoToDifferentRegions) {
+  AddPeer(0);
+  AddPeer(0);
+  AddPeer(1, 75ms);
+  AddPeer(1, 75ms);
+  AddPeer(2, 95ms);
+  Request();
+  Wait(60ms);
+  std::vector<std::string> sends = Sent();
+  std::erase_if(sends, [](const std::string& line) { return line.find("send") == std::string::npos; });
+  EXPECT_THAT(sends, ElementsAre("0 send 1 a", "30 send 1 b", "50 send 1 c", "50 send 1 e"));
+}
+
 TEST_F(Rule, TheFirstAnswerWinsAndTheLoserIsCancelled) {
   Upstream& a = AddPeer();
   Upstream& b = AddPeer();

@@ -277,9 +277,19 @@ void Dispatcher::SendTwice(Time now, OpenRequest& request, const Upstream& first
   if (spared || first.elsewhere <= afterwards || first.elsewhere == Duration::max() ||
       !BudgetOf(request).Affords(Need::kGuess))
     return;
+  if (SendApart(now, request)) BudgetOf(request).Spend();
+}
+
+bool Dispatcher::SendApart(Time now, OpenRequest& request) {
+  Upstream& first = *Find(request.attempts.back().link);
+  const Time overdue = OverdueAt(request, request.attempts.back(), first);
   request.avoids = first.region;
-  if (Send(now, request)) BudgetOf(request).Spend();
+  const bool sent = Send(now, request);
   request.avoids.reset();
+  if (!sent) return false;
+  first.overdue_at = std::min(first.overdue_at, overdue);
+  review_at_ = std::min(review_at_, first.overdue_at);
+  return true;
 }
 
 // A region's hosts may all have stopped while its matchers speak. So a request leaves it if it would have no
@@ -297,7 +307,8 @@ bool Dispatcher::SendOn(Time now, OpenRequest& request, const Upstream* troubled
   request.avoids.reset();
   if (!left) return Send(now, request);
   const bool both = !last_try || spare < rhythm.patience / 2;
-  if (both && BudgetOf(request).Affords(Need::kGuess) && Send(now, request)) BudgetOf(request).Spend();
+  if (both && BudgetOf(request).Affords(Need::kGuess) && (SendApart(now, request) || Send(now, request)))
+    BudgetOf(request).Spend();
   // This gateway may be cut off from the other regions, and would find that out too late.
   if (request.casualties() == 0 && !troubled->serving) Warn(now, request);
   return true;

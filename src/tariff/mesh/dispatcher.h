@@ -198,7 +198,9 @@ class Dispatcher {
   void WaitOrFinish(Time now, OpenRequest& request, bool may_answer);
   // Cancels the attempts that have lost, and ejects the hosts that failed where this one has not.
   void EndOthers(Time now, OpenRequest& request, const Attempt& winner);
-  // The same, but it may leave the region of a `troubled` router, which is quiet or has warned of silent
+  // Sends a request that has just gone to one region to another too. False if there is no way.
+  bool SendApart(Time now, OpenRequest& request);
+  // As Send, but it may leave the region of a `troubled` router, which is quiet or has warned of silent
   // hosts.
   bool SendOn(Time now, OpenRequest& request, const Upstream* troubled);
   // Whether a hedge is the request's last good chance to leave the region of a router that is overdue.
@@ -237,7 +239,7 @@ class Dispatcher {
   Time hasty_until_ = kLongAgo;
   // The end of this node's last stall.
   Time stalled_at_ = kLongAgo;
-  // When a probe or an ejection may run out.
+  // When a probe or an ejection may run out, or a peer be overdue.
   Time review_at_ = kNever;
   Time survey_at_ = kLongAgo;
   uint64_t resends_ = 0;

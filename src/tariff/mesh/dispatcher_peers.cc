@@ -52,6 +52,7 @@ void Dispatcher::Remove(Time now, Upstream& peer) {
 void Dispatcher::OnHeard(Time now, Upstream& peer, uint64_t read, Duration transit) {
   peer.heard_at = now;
   peer.read = read;
+  peer.overdue_at = kNever;
   if (!peer.clock.backlog()) {
     peer.link_lag.Add(now, peer.clock.waited());
     peer.lateness.Add(peer.clock.waited());
@@ -124,6 +125,11 @@ void Dispatcher::Review(Time now) {
   for (Upstream* peer : peers_) {
     if (peer->ejected_until > now) review_at_ = std::min(review_at_, peer->ejected_until);
     if (peer->ejected_until >= due && peer->ejected_until <= now) hop_.OnHealth(now, *peer);
+    if (now >= peer->overdue_at) {
+      peer->overdue_at = kNever;
+      Probe(now, peer->zone, deadline_);
+    }
+    review_at_ = std::min(review_at_, peer->overdue_at);
     if (peer->probed_at == kNever || peer->silent()) continue;
     const Time at =
         QuietAt({.number = UINT64_MAX, .at = peer->probed_at}, *peer, Timeout(rhythm_), rhythm_.pulse);

@@ -59,6 +59,8 @@ struct Upstream {
   Time timed_at;
   // When it was sent a probe that it has yet to answer.
   Time probed_at = kNever;
+  // When it should have spoken of a request whose timer a second copy has taken over.
+  Time overdue_at = kNever;
   // A probe costs an idle peer as much as a request does, so it gets one a deadline at most.
   Time spared_until = kLongAgo;
   // When it timed out. It is ejected until it has read all that it was sent.

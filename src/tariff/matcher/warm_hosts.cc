@@ -19,9 +19,9 @@ constexpr float kWorthRouting = 0.1F;
 constexpr float kPriorSaving = 0.5F;
 // A host with less chance of being warm counts as cold.
 constexpr float kWorthAsking = 0.1F;
-// The weight of one answer in a saving, and in the mean over warm and cold ones.
+// The weight of one answer in a saving, and of one stage in the hit rate.
 constexpr float kSavingStep = 1.F / 32;
-constexpr float kMeanStep = 1.F / 256;
+constexpr float kHitStep = 1.F / 256;
 // A saving is forgotten after this long without a warm stage.
 constexpr Duration kLapse = std::chrono::seconds(30);
 // Inherited keys, for each request. They then take about as long as its match.
@@ -208,13 +208,13 @@ void WarmHosts::Learn(Time now, const Order& order, LinkId host, const frame::Re
   if (!reply.warm_cost.empty()) LearnSaving(now, order, (*product)[at], stages, reply);
   const auto found = products_.find(order.layout);
   if (found == products_.end() || order.affinity == 0) return;
-  Cache& cache = found->second.caches[pools_.views()[match.pool].key];
+  Product& known = found->second;
+  const Cache& cache = known.caches[pools_.views()[match.pool].key];
   for (const Stage& stage : stages) {
-    const float saving = cache.saving[stage.scorer];
+    if (cache.saving[stage.scorer] == 0) continue;
     const bool warm = WasWarm(reply, stage.scorer);
-    if (saving > 0) found->second.hits.Observe(order.ages[stage.scorer], warm);
-    cache.mean_saving[stage.scorer] =
-        std::lerp(cache.mean_saving[stage.scorer], warm ? saving : 0, kMeanStep);
+    known.hits.Observe(order.ages[stage.scorer], warm);
+    known.hit_rate = std::lerp(known.hit_rate, warm ? 1.F : 0.F, kHitStep);
   }
   visits_.Of(order.affinity).Add(RunOf(now, match, host, ScorersOf(stages), cache.saving));
 }
@@ -235,8 +235,7 @@ void WarmHosts::Survey(Time now) {
     });
     for (auto& [pool, cache] : product.caches) {
       for (int scorer = 0; scorer < kMaxScorers; ++scorer) {
-        if (now > cache.warm_at[scorer] + kLapse)
-          cache.saving[scorer] = cache.mean_saving[scorer] = cache.count[scorer] = 0;
+        if (now > cache.warm_at[scorer] + kLapse) cache.saving[scorer] = cache.count[scorer] = 0;
       }
     }
   }
@@ -262,8 +261,8 @@ void WarmHosts::Describe(wire::CellReport& report) const {
         for (int scorer = 0; cache != known.caches.end() && scorer < pace.pace_size(); ++scorer) {
           // Floors and reserves follow the baselines' cost, and must be enough for hosts that have turned
           // cold.
-          if (Has(product->catalog().Using(scorer), kBaseline)) continue;
-          pace.set_pace(scorer, pace.pace(scorer) * (1 - cache->second.mean_saving[scorer]));
+          const bool baseline = Has(product->catalog().Using(scorer), kBaseline);
+          pace.add_warm_saving(baseline ? 0 : known.hit_rate * cache->second.saving[scorer]);
         }
       }
     }

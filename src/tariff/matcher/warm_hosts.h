@@ -54,16 +54,17 @@ class WarmHosts {
  private:
   // Of one product on one pool.
   struct Cache {
-    // The share of a cold item's cost that is saved: on a warm item, and on the mean item.
+    // The share of a cold item's cost that a warm item saves.
     ScorerShares saving{};
-    ScorerShares mean_saving{};
-    // How many warm stages the first is a mean of, and when the last came.
+    // How many warm stages that is a mean of, and when the last came.
     std::array<float, kMaxScorers> count{};
     std::array<Time, kMaxScorers> warm_at{};
   };
   struct Product {
     absl::flat_hash_map<PoolKey, Cache> caches;
     HitRates hits;
+    // Of the recent stages that could have run warm, the share that did.
+    float hit_rate = 0;
     ReturnRates returns;
     // The mean share of their cost that answers with a warm stage have saved, and when the last came.
     float saved = 0;

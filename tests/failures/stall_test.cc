@@ -132,20 +132,27 @@ TEST(StalledCaller, IsNotLateAtAShortDeadlineAfterOneWaitForACore) {
   EXPECT_GT(ended, 3);
 }
 
-// Only the count is expected to fail: too few of the requests under way have their baseline by the pause.
+// Only the count is expected to fail: on some seeds, too few of the requests under way have their baseline by
+// the pause. The limit on those is from journal/bugs/tests-of-one-seed-silence.md.
 TEST(KnownBugOfHandOver, ABaselineWhoseFinalAnswerNeverComesLeavesRoomForAFreezeOfTheCaller) {
-  Trial trial(Script(4s, "regions.east = { hosts = { gen2 = 12 }, rate = 600 }",
-                     R"({ at_s = 3, do = "pause", role = "router" })"),
-              {{.noise = {.stalls_per_second = 0}}});
-  trial.run().Finish();
-  int held = 0;
-  for (const RecordRow& row : trial.records()) {
-    if (row.outcome != RecordRow::Outcome::kAnswered || row.received < 3010ms) continue;
-    ++held;
-    EXPECT_LT(row.received - row.request.due, 171ms);
+  int seeds_with_few = 0;
+  Scenario scenario = Script(4s, "regions.east = { hosts = { gen2 = 12 }, rate = 600 }",
+                             R"({ at_s = 3, do = "pause", role = "router" })");
+  for (scenario.seed = 1; scenario.seed <= 64; ++scenario.seed) {
+    SCOPED_TRACE(scenario.seed);
+    Trial trial(scenario, {{.noise = {.stalls_per_second = 0}}});
+    trial.run().Finish();
+    int held = 0;
+    for (const RecordRow& row : trial.records()) {
+      if (row.outcome != RecordRow::Outcome::kAnswered || row.received < 3010ms) continue;
+      ++held;
+      EXPECT_LT(row.received - row.request.due, 171ms);
+    }
+    EXPECT_GT(held, 0);
+    seeds_with_few += held > 10 ? 0 : 1;
   }
-  EXPECT_GT(held, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(held, 10), "held");
+  EXPECT_LE(seeds_with_few, 43);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seeds_with_few, 0), "seeds_with_few");
 }
 
 }  // namespace

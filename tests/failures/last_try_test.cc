@@ -1,6 +1,10 @@
 // Requests that have little time, or that a second fault strikes.
 #include <gtest/gtest-spi.h>
 
+#include <algorithm>
+#include <optional>
+#include <vector>
+
 #include "absl/strings/str_cat.h"
 #include "failures/other_seeds.h"
 #include "failures/trial.h"
@@ -28,20 +32,57 @@ TEST(SecondFault, OnRequestsThatAreAlreadyAbroadCostsNoAnswer) {
   }
 }
 
+// What the hosts' lanes ran.
+class LaneLog final : public RunSink {
+ public:
+  // When the request's first baseline was due back at its caller in europe, if it ran in east or central.
+  // That allows for the round trip, 2 ms of hops and its own run. It may also have waited for other
+  // baselines, and for the last 4 ms of a deeper call. No other delay counts.
+  std::optional<Duration> DueBack(const Request& request) const {
+    const auto own = std::ranges::find(grants_, request.id, &GrantRow::request_id);
+    if (own == grants_.end() || own->host.region == request.origin) return std::nullopt;
+    const Duration trip = own->host.region == kEast ? 75ms : 95ms;
+    Duration baselines{};
+    Duration depth{};
+    for (const GrantRow& grant : grants_) {
+      const Duration from = std::max(grant.start, request.due + trip / 2);
+      const Duration until = std::min(grant.start + grant.duration, own->start + own->duration);
+      if (grant.host == own->host && from < until) (grant.optional ? depth : baselines) += until - from;
+    }
+    return request.due + trip + 2ms + baselines + std::min<Duration>(depth, 4ms);
+  }
+
+ private:
+  void Add(const RecordRow& /*row*/) override {}
+  void Add(const GrantRow& row) override { grants_.push_back(row); }
+  void Add(const ChangeRow& /*row*/) override {}
+  void Add(const VictimRow& /*row*/) override {}
+
+  std::vector<GrantRow> grants_;
+};
+
+// Only requests that europe's gateways had already sent abroad are excused, since they have no time to go
+// again. From east a baseline is due back after 80 ms. An older request must show that its own was still out.
 TEST(SecondFault, ThatClosesTheNearestRegionAsTheFirstStrikesCostsNoAnswer) {
-  Trial trial(Script(6s, R"(
+  Scenario scenario = Script(6s, R"(
       regions.east = { hosts = { gen2 = 6 }, rate = 300, rtt_ms = { central = 25, europe = 75 } }
       regions.central = { hosts = { gen2 = 12 }, rate = 300, rtt_ms = { europe = 95 } }
       regions.europe = { hosts = { gen2 = 6 }, rate = 300 })",
-                     R"({ at_s = 4, do = "pause", role = "all", region = "europe" },
-                        { at_s = 4, do = "pause", role = "all", region = "east" })"));
-  trial.FinishAndCheck({"refused_by_worst_fault"});
-  // Only those that europe's gateways had already sent to east are excused. Their baselines were due back 80
-  // ms after they left, and from 82 ms on there is no time for central.
-  for (const RecordRow& row : trial.records()) {
-    if (row.outcome == RecordRow::Outcome::kAnswered) continue;
-    EXPECT_EQ(row.request.origin, 2);
-    EXPECT_THAT(row.request.due, ::testing::AllOf(::testing::Gt(3920ms), ::testing::Lt(4s)));
+                             R"({ at_s = 4, do = "pause", role = "all", region = "europe" },
+                                { at_s = 4, do = "pause", role = "all", region = "east" })");
+  for (scenario.seed = 1; scenario.seed <= 12; ++scenario.seed) {
+    SCOPED_TRACE(scenario.seed);
+    LaneLog lanes;
+    Trial trial(scenario, {}, &lanes);
+    trial.FinishAndCheck({"refused_by_worst_fault"});
+    for (const RecordRow& row : trial.records()) {
+      if (row.outcome == RecordRow::Outcome::kAnswered) continue;
+      SCOPED_TRACE(Millis(row.request.due));
+      EXPECT_EQ(row.outcome, RecordRow::Outcome::kRefused);
+      EXPECT_EQ(row.request.origin, 2);
+      EXPECT_LT(row.request.due, 4s);
+      EXPECT_TRUE(row.request.due > 3920ms || lanes.DueBack(row.request) > 4s);
+    }
   }
 }
 

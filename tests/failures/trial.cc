@@ -24,10 +24,12 @@ Scenario Script(Duration duration, std::string_view fleet, std::string_view even
   return *scenario;
 }
 
-Trial::Trial(Scenario scenario, sim::Options options)
+Trial::Trial(Scenario scenario, sim::Options options, RunSink* also)
     : scenario_(std::move(scenario)),
       audit_(scenario_, {.recompute_rankings = false}),
-      run_(scenario_, ForThisTest(std::move(options)), {this, &audit_}) {}
+      run_(scenario_, ForThisTest(std::move(options)),
+           also != nullptr ? std::vector<RunSink*>{this, &audit_, also}
+                           : std::vector<RunSink*>{this, &audit_}) {}
 
 void Trial::Finish() {
   run_.Finish();

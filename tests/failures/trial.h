@@ -34,7 +34,8 @@ Scenario Script(Duration duration, std::string_view fleet, std::string_view even
 // A simulated run that keeps what its clients saw.
 class Trial : private RunSink {
  public:
-  explicit Trial(Scenario scenario, sim::Options options = {});
+  // `also`, if given, sees all that the checker does, and outlives the trial.
+  explicit Trial(Scenario scenario, sim::Options options = {}, RunSink* also = nullptr);
 
   // Runs to the end, and has the checker work out its figures.
   void Finish();

@@ -2,7 +2,6 @@
 #include <gtest/gtest-spi.h>
 
 #include <algorithm>
-#include <optional>
 #include <vector>
 
 #include "absl/strings/str_cat.h"
@@ -35,21 +34,9 @@ TEST(SecondFault, OnRequestsThatAreAlreadyAbroadCostsNoAnswer) {
 // What the hosts' lanes ran.
 class LaneLog final : public RunSink {
  public:
-  // When the request's first baseline was due back at its caller in europe, if it ran in east or central.
-  // That allows for the round trip, 2 ms of hops and its own run. It may also have waited for other
-  // baselines, and for the last 4 ms of a deeper call. No other delay counts.
-  std::optional<Duration> DueBack(const Request& request) const {
-    const auto own = std::ranges::find(grants_, request.id, &GrantRow::request_id);
-    if (own == grants_.end() || own->host.region == request.origin) return std::nullopt;
-    const Duration trip = own->host.region == kEast ? 75ms : 95ms;
-    Duration baselines{};
-    Duration depth{};
-    for (const GrantRow& grant : grants_) {
-      const Duration from = std::max(grant.start, request.due + trip / 2);
-      const Duration until = std::min(grant.start + grant.duration, own->start + own->duration);
-      if (grant.host == own->host && from < until) (grant.optional ? depth : baselines) += until - from;
-    }
-    return request.due + trip + 2ms + baselines + std::min<Duration>(depth, 4ms);
+  bool FirstRanIn(const Request& request, int region) const {
+    const auto first = std::ranges::find(grants_, request.id, &GrantRow::request_id);
+    return first != grants_.end() && first->host.region == region;
   }
 
  private:
@@ -62,8 +49,9 @@ class LaneLog final : public RunSink {
 };
 
 // Only requests that europe's gateways had already sent abroad are excused, since they have no time to go
-// again. From east a baseline is due back after 80 ms. An older request must show that its own was still out.
+// again. A baseline is due back from east after 80 ms, and from central after 100.
 TEST(SecondFault, ThatClosesTheNearestRegionAsTheFirstStrikesCostsNoAnswer) {
+  constexpr int kCentral = 1;
   Scenario scenario = Script(6s, R"(
       regions.east = { hosts = { gen2 = 6 }, rate = 300, rtt_ms = { central = 25, europe = 75 } }
       regions.central = { hosts = { gen2 = 12 }, rate = 300, rtt_ms = { europe = 95 } }
@@ -81,7 +69,8 @@ TEST(SecondFault, ThatClosesTheNearestRegionAsTheFirstStrikesCostsNoAnswer) {
       EXPECT_EQ(row.outcome, RecordRow::Outcome::kRefused);
       EXPECT_EQ(row.request.origin, 2);
       EXPECT_LT(row.request.due, 4s);
-      EXPECT_TRUE(row.request.due > 3920ms || lanes.DueBack(row.request) > 4s);
+      EXPECT_TRUE(row.request.due > 3920ms ||
+                  (row.request.due > 3900ms && lanes.FirstRanIn(row.request, kCentral)));
     }
   }
 }
@@ -134,10 +123,14 @@ TEST(ShortDeadline, ACellThatReturnsUnderACapHasRoomForItsBaselines) {
                                     Seconds(back - 3s), " }")),
                 {{.noise = {.stalls_per_second = 0}}});
     trial.run().RunUntil(back + 450ms);
-    // The baselines take 0.17 of each host. Any one host may be parked.
+    // The baselines take 0.17 of each host. Any one host may be parked, and then has no allowance.
     double allowances = 0;
-    for (int host = 0; host < 7; ++host)
-      allowances += trial.Metric(trial.Find(Kind::kHost, host, 1), "tariff_host_allowance");
+    for (int host = 0; host < 7; ++host) {
+      const double allowance = trial.Metric(trial.Find(Kind::kHost, host, 1), "tariff_host_allowance");
+      allowances += allowance;
+      if (allowance == 0) continue;
+      EXPECT_GT(allowance, 0.2) << "host " << host;
+    }
     EXPECT_GT(allowances, 7 * 0.2);
     trial.FinishAndCheck();
     EXPECT_EQ(trial.Unanswered(4s), 0);

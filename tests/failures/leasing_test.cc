@@ -185,30 +185,38 @@ TEST(Rolls, HostsAreAdmittedSoonAfterThePlannersRegionIsLost) {
 }
 
 // The planner admits hosts of which one coordinator never hears, and is then cut off with them. The third
-// coordinator is on either side.
+// coordinator is on either side. Expects the cap to hold, and returns the lanes spent soon after the cut.
+double LanesBesideAnIsland(int matcher, bool with_third, const sim::Options& options) {
+  Reshaping trial(Script(16s, "regions.east = { hosts = { gen2 = 8 }, rate = 300, budget = 0.4 }"), options);
+  const Layout& layout = trial.run().fleet().layout();
+  std::set<sim::MachineId> island;
+  for (const int host : {0, 1, 2, 3}) island.insert(trial.Find(Kind::kHost, host));
+  for (const NodeId host : island) trial.engine().Kill(host);
+  trial.Until(6s);
+  const bool first_plans =
+      layout.nodes[trial.Find(Kind::kCoordinator)].name == trial.newest().plan().planner();
+  const NodeId other = trial.Find(Kind::kCoordinator, first_plans ? 1 : 0);
+  trial.Partition({other});
+  for (const NodeId host : island) trial.engine().Start(host);
+  trial.Until(8s);
+  island.insert({trial.Find(Kind::kMatcher, matcher), trial.Find(Kind::kGateway),
+                 trial.Find(Kind::kCoordinator, first_plans ? 0 : 1)});
+  if (with_third) island.insert(layout.Find(Kind::kCoordinator).back());
+  trial.Partition(island);
+  trial.Finish();
+  EXPECT_TRUE(trial.run().fleet().leased_peak().Fits());
+  return trial.Lanes(9s, 11s);
+}
+
 TEST(Rolls, NoneIsBelievedFromACoordinatorThatTheMajorityHasLeftBehind) {
   for (const auto& [matcher, with_third] : {std::pair(0, true), {1, true}, {0, false}, {1, false}}) {
-    Reshaping trial(Script(16s, "regions.east = { hosts = { gen2 = 8 }, rate = 300, budget = 0.4 }"),
-                    SharingClaims());
-    const Layout& layout = trial.run().fleet().layout();
-    std::set<sim::MachineId> island;
-    for (const int host : {0, 1, 2, 3}) island.insert(trial.Find(Kind::kHost, host));
-    for (const NodeId host : island) trial.engine().Kill(host);
-    trial.Until(6s);
-    const bool first_plans =
-        layout.nodes[trial.Find(Kind::kCoordinator)].name == trial.newest().plan().planner();
-    const NodeId other = trial.Find(Kind::kCoordinator, first_plans ? 1 : 0);
-    trial.Partition({other});
-    for (const NodeId host : island) trial.engine().Start(host);
-    trial.Until(8s);
-    island.insert({trial.Find(Kind::kMatcher, matcher), trial.Find(Kind::kGateway),
-                   trial.Find(Kind::kCoordinator, first_plans ? 0 : 1)});
-    if (with_third) island.insert(layout.Find(Kind::kCoordinator).back());
-    trial.Partition(island);
-    trial.Finish();
-    EXPECT_TRUE(trial.run().fleet().leased_peak().Fits()) << matcher;
-    if (!with_third) continue;
-    EXPECT_GT(trial.Lanes(9s, 11s), 2) << matcher;
+    SCOPED_TRACE(testing::Message() << "matcher " << matcher << ", with the third " << with_third);
+    const double lanes = LanesBesideAnIsland(matcher, with_third, SharingClaims());
+    if (with_third) {
+      EXPECT_GT(lanes, 2);
+    }
+    SCOPED_TRACE("the new hosts have no claim, and still wait when they are cut off");
+    LanesBesideAnIsland(matcher, with_third, {});
   }
 }
 

@@ -142,23 +142,29 @@ TEST(KnownBug, DrainingTheClassThatHoldsTheBudgetRefusesIfTheOthersBarelySuffice
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 
+// At 4 s, west is drained. East's baselines then need most of west's share. Returns the refusals from `from`.
+int64_t RefusedAsANearRegionDrains(uint64_t seed, Duration from) {
+  Scenario scenario = Script(8s, R"(
+      regions.east = { hosts = { gen2 = 5 }, rate = 400, rtt_ms = { west = 20 } }
+      regions.west = { hosts = { gen2 = 5 }, rate = 450 })");
+  scenario.seed = seed;
+  Reshaping trial(scenario, WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(3); }));
+  trial.Until(4s);
+  trial.Edit([](wire::Policy& policy) { policy.add_drained("west"); });
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(0s, 4s) + trial.Unanswered(5s), 0) << seed;
+  return trial.Unanswered(from);
+}
+
+TEST(Draining, ARegionsShareDoesNotWaitForItsIdleHostsToBeat) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) EXPECT_EQ(RefusedAsANearRegionDrains(seed, 4600ms), 0) << seed;
+}
+
 // Allowance is idle while the planner moves it between cells, and gateways leave a drained one at once. It
 // shows on some seeds only, so this plays them until one does.
 TEST(KnownBug, DrainingABusyRegionNearAnotherRefusesForAMoment) {
   int64_t refused = 0;
-  for (uint64_t seed = 1; seed <= 40 && refused == 0; ++seed) {
-    Scenario scenario = Script(8s, R"(
-      regions.east = { hosts = { gen2 = 5 }, rate = 400, rtt_ms = { west = 20 } }
-      regions.west = { hosts = { gen2 = 5 }, rate = 450 })");
-    scenario.seed = seed;
-    Reshaping trial(scenario,
-                    WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(3); }));
-    trial.Until(4s);
-    trial.Edit([](wire::Policy& policy) { policy.add_drained("west"); });
-    trial.run().Finish();
-    EXPECT_EQ(trial.Unanswered(0s, 4s) + trial.Unanswered(5s), 0);
-    refused = trial.Unanswered();
-  }
+  for (uint64_t seed = 1; seed <= 40 && refused == 0; ++seed) refused = RefusedAsANearRegionDrains(seed, 0s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 

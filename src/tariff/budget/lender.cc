@@ -356,6 +356,10 @@ void Lender::Aim(Time now, uint64_t session, double weight, double most) {
   update_at_ = std::min(update_at_, now);
 }
 
+void Lender::SetDrained(uint64_t session, bool drained) {
+  if (const auto known = sessions_.find(session); known != sessions_.end()) known->second.drained = drained;
+}
+
 wire::Sublease Lender::Lease(Time now, uint64_t session, Duration length) {
   Update(now);
   wire::Sublease lease;
@@ -600,7 +604,7 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
     all_lanes += session.lanes;
     all_weight += session.lanes * session.lane_weight;
     holding.mutable_held()->set_floor(std::max(holding.held().floor(), session.escrowed[scope].At(now)));
-    if (session.Silent()) {
+    if (session.Silent() && !session.drained) {
       silent_floor = std::max(silent_floor, session.escrowed[scope].At(now));
       silent_lanes += session.lanes * session.lane_weight;
     }

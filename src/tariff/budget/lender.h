@@ -108,6 +108,8 @@ class Lender {
   // The pool is divided by weight, and `most` is in lanes. A resting host has no weight. A silent one has
   // neither, nor has a new one.
   void Aim(Time now, uint64_t session, double weight, double most);
+  // No floor waits for a drained host, however long it is until its next beat.
+  void SetDrained(uint64_t session, bool drained);
   // The parts are to sum to no more than this.
   void AimBelow(Time now, double lanes) {
     if (std::exchange(ceiling_, lanes) != lanes) update_at_ = std::min(update_at_, now);
@@ -213,6 +215,7 @@ class Lender {
     double most = 0;
     // When that became 0, if it is.
     Time out_at = kLongAgo;
+    bool drained = false;
     double part = 0;
     uint64_t rise = 0;
     // How far below its lanes the part has been during the last window.

@@ -592,6 +592,7 @@ void LeasedBudget::Aim(Time now) {
     lessee.member = (wanted[index] > 0 && !stands_in) || (lessee.member && now < lessee.settles_at);
     lessee.round = round_;
     lender_.Aim(now, lessee.session, step[index++], counts ? roster_.MostAt(place) : 0);
+    lender_.own().SetDrained(lessee.session, roster_.DrainedAt(place));
   });
   for (const auto& [link, lessee] : lessees_) {
     if (lessee.round != round_) lender_.Aim(now, lessee.session, 0, 0);

@@ -55,6 +55,7 @@ class Roster {
   Fitness FitnessAt(Place place) const { return At(place).fitness; }
   // In lanes, by the host budget.
   double MostAt(Place place) const { return At(place).most; }
+  bool DrainedAt(Place place) const { return At(place).drained; }
   // Under a cap, a drained host that has a share goes on working until it is seen off.
   bool LeavingAt(Place place) const { return market_.View(At(place).id).leaving; }
   void SeeOff(Time now, Place place);

@@ -480,7 +480,8 @@ std::vector<CrewPool> LeasedBudget::Pools(Time now, double lanes) const {
   double exposed = now < need_known_at_ || lanes <= 0 ? 0 : MostExposed(UnbiasedNeed(now) / lanes, lanes);
   const auto members =
       std::ranges::count_if(lessees_, [](const auto& linked) { return linked.second.member; });
-  if (now < joined_at_ + 2 * kNeedRises && members > 0) exposed = lanes / static_cast<double>(members);
+  const bool just_joined = now < joined_at_ + 2 * kNeedRises && members > 0;
+  if (just_joined) exposed = lanes / static_cast<double>(members);
   const double baseline_s = 1e-3 * roster_.Baselines(now) / std::max(works_.At(now), 1e-9F);
   // That is a mean over the pools, each of which runs baselines as fast as its shares allow.
   double shares = 0;
@@ -501,7 +502,10 @@ std::vector<CrewPool> LeasedBudget::Pools(Time now, double lanes) const {
     pool.price = hardware < plan.class_prices_size() ? plan.class_prices(hardware) / weight : 0;
     const double slowness = shares > 0 ? view.baseline_pace * speeds / shares : 1;
     pool.best = std::max(exposed, kUsefulBaselines * baseline_s * slowness * host_lanes * weight);
-    if (const std::optional<double> mean = MeanShare(view); mean && now < queued_at_ + kWindow)
+    // Hosts that have just joined still state their last matcher's shares. To keep to those on a mere floor
+    // would shrink the crew, which must then grow again with nothing to spare for the move.
+    if (const std::optional<double> mean = MeanShare(view);
+        mean && now < queued_at_ + kWindow && !just_joined)
       pool.best = *mean * weight;
     // The failure of a host without baselines refuses nothing, and a thin share would cut its calls short.
     if (!roster_.pools().HasBaselines(static_cast<int>(pools.size()) - 1)) pool.best = host_lanes * weight;

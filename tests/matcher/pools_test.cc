@@ -103,6 +103,27 @@ TEST_F(MatchersPools, SendWorkOnlyWhereItsProductIsAndFollowAHostThatLoadsIt) {
   EXPECT_FALSE(Choose("ads"));
 }
 
+// The host states the policy's pace whenever it wants another try, which may be just before each report.
+TEST_F(MatchersPools, ReportASlowPoolAsSlowWhileItsTriesFindItSo) {
+  const Pools::HostId host = Join({});
+  const auto report_after = [&](const std::vector<float>& paces) {
+    for (const float pace : paces) State(host, "default", pace);
+    pools_.Survey(now_);
+    wire::CellReport report;
+    report.add_products()->set_product(static_cast<uint64_t>(Product("default").pipeline->product()));
+    pools_.Describe(now_, kWindow, *market_, report);
+    return report.products(0).paces(0).pace(0);
+  };
+  EXPECT_EQ(report_after({1, 10, 1}), 1) << "a spell between two reports is over";
+  EXPECT_EQ(report_after({10}), 10);
+  EXPECT_EQ(report_after({1, 10, 1}), 10);
+  Apply(SampleProduct());
+  EXPECT_EQ(report_after({10, 1}), 10);
+  EXPECT_EQ(report_after({1}), 1);
+  EXPECT_EQ(report_after({10}), 10);
+  EXPECT_EQ(report_after({10, 1}), 1) << "a recovery waits for no further report";
+}
+
 // It has had only baselines, whose calls are all of one size.
 TEST_F(MatchersPools, TakeAHostForSlowThatPutsItsSlownessDownToTheFixedPart) {
   const std::vector hosts = {Join({}), Join({}), Join({})};

@@ -177,11 +177,13 @@ void Pools::Describe(Time now, Duration period, const Market& market, wire::Cell
     for (size_t at = 0; at < product.size(); ++at) {
       const Stock& stock = product[at];
       if (allowances[stock.pool] == 0) continue;
+      Figures& figures = figures_[&product - products_.data()][at];
       wire::ProductReport::Pace& pace = *sums.add_paces();
       pace.set_pool(static_cast<uint64_t>(views_[stock.pool].key));
       pace.set_weight(allowances[stock.pool]);
       for (int scorer = 0; scorer < product.catalog().scorer_count(); ++scorer) {
-        pace.add_pace(stock.pace[scorer] / speeds[stock.pool]);
+        const float own = scorer == figures.baseline_scorer ? ReportPace(stock, figures) : stock.pace[scorer];
+        pace.add_pace(own / speeds[stock.pool]);
         pace.add_call_ms(stock.call[scorer].amount);
       }
     }

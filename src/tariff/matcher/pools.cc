@@ -12,6 +12,8 @@
 namespace tariff {
 namespace {
 
+// A host that is this much slower than the policy states soon doubts its own figure (cost/pace.h).
+constexpr float kFarSlower = 2;
 // A host repeats its failing depths in its beats, but one product at a time.
 constexpr Duration kFailureLapses = 8 * kBeatPeriod;
 
@@ -212,7 +214,10 @@ void Pools::Restock() {
         stock.call = (*known)[was].call;
         stock.pays_for_calls = (*known)[was].pays_for_calls;
         stock.failing = (*known)[was].failing;
-        figures.back().stated = std::move(old_figures[old->second][was].stated);
+        Figures& before = old_figures[old->second][was];
+        figures.back().stated = std::move(before.stated);
+        figures.back().reported = before.reported;
+        figures.back().relapses = std::move(before.relapses);
       }
       pools_[pool].serves |= at < product.stocks.size();
       pools_[pool].hands_off |= product.hands_off;
@@ -255,6 +260,10 @@ void Pools::OnLoad(Time now, HostId id, const frame::HostLoad& load, uint64_t sp
   figures.surveyed = false;
   if (figures.stated.size() < (host.place + 1) * width) figures.stated.resize((host.place + 1) * width);
   float* const row = &figures.stated[host.place * width];
+  if (const int base = figures.baseline_scorer; row[base] > 0 && paces[base] > kFarSlower * row[base]) {
+    figures.relapses.resize(std::max<size_t>(figures.relapses.size(), host.place + 1));
+    figures.relapses[host.place] = paces[base];
+  }
   for (size_t scorer = 0; const float pace : paces) {
     row[scorer] = pace;
     row[scorers + scorer] = scorer < calls_ms.size() ? Sane(calls_ms[scorer], 1e4F) : 0;
@@ -312,6 +321,19 @@ std::vector<int> Pools::Witnesses(const Pool& pool) const {
     if (id && At(*id).peer != nullptr && At(*id).standing.permitted == any_permitted) places.push_back(place);
   }
   return places;
+}
+
+float Pools::ReportPace(const Stock& stock, Figures& figures) const {
+  float pace = stock.pace[figures.baseline_scorer];
+  if (figures.reported > kFarSlower * pace && !figures.relapses.empty()) {
+    figures.relapses.resize(pools_[stock.pool].hosts.size());
+    const float quick = pace;
+    pace = Median(
+        Witnesses(pools_[stock.pool]), [&](int place) { return std::max(figures.relapses[place], quick); },
+        quick);
+  }
+  figures.relapses.clear();
+  return figures.reported = pace;
 }
 
 void Pools::Survey(Time now) {

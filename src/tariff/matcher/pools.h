@@ -154,6 +154,10 @@ class Pools {
     // The median of that whole call.
     float baseline_call_ms = 0;
     bool surveyed = false;
+    // The pace of baselines in the last report, and by place, any far slower one that a host has gone back to
+    // since.
+    float reported = 0;
+    std::vector<float> relapses{};
 
     size_t width() const { return 2 * static_cast<size_t>(scorers) + 1; }
     float At(int place, int column) const { return stated[place * width() + column]; }
@@ -176,6 +180,9 @@ class Pools {
   ProductView ViewOf(const PipelinePtr& pipeline) const;
   // The places of the hosts whose figures count.
   std::vector<int> Witnesses(const Pool& pool) const;
+  // The pace of baselines for the next report. A slow host states the policy's pace whenever it wants another
+  // try, so a slow pool is not reported as quick while those tries keep finding it slow.
+  float ReportPace(const Stock& stock, Figures& figures) const;
   void Survey(const Pipeline& pipeline, Stock& stock, Figures& figures, std::span<const int> witnesses);
   void SumUp();
   bool Works(HostId id) const;

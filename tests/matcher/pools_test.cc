@@ -120,6 +120,7 @@ TEST_F(MatchersPools, ReportASlowPoolAsSlowWhileItsTriesFindItSo) {
   Apply(SampleProduct());
   EXPECT_EQ(report_after({10, 1}), 10);
   EXPECT_EQ(report_after({1}), 1);
+  EXPECT_EQ(report_after({10, 1}), 10) << "one report without a try proves nothing";
   EXPECT_EQ(report_after({10}), 10);
   EXPECT_EQ(report_after({10, 1}), 1) << "a recovery waits for no further report";
 }

@@ -325,7 +325,7 @@ std::vector<int> Pools::Witnesses(const Pool& pool) const {
 
 float Pools::ReportPace(const Stock& stock, Figures& figures) const {
   float pace = stock.pace[figures.baseline_scorer];
-  if (figures.reported > kFarSlower * pace && !figures.relapses.empty()) {
+  if (std::ranges::max(figures.reported) > kFarSlower * pace && !figures.relapses.empty()) {
     figures.relapses.resize(pools_[stock.pool].hosts.size());
     const float quick = pace;
     pace = Median(
@@ -333,7 +333,8 @@ float Pools::ReportPace(const Stock& stock, Figures& figures) const {
         quick);
   }
   figures.relapses.clear();
-  return figures.reported = pace;
+  std::shift_left(figures.reported.begin(), figures.reported.end(), 1);
+  return figures.reported.back() = pace;
 }
 
 void Pools::Survey(Time now) {

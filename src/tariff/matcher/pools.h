@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 #include <span>
@@ -154,9 +155,9 @@ class Pools {
     // The median of that whole call.
     float baseline_call_ms = 0;
     bool surveyed = false;
-    // The pace of baselines in the last report, and by place, any far slower one that a host has gone back to
-    // since.
-    float reported = 0;
+    // The pace of baselines in the last reports, as many as a planner needs to believe a recovery. And by
+    // place, any far slower one that a host has gone back to since the last.
+    std::array<float, 3> reported{};
     std::vector<float> relapses{};
 
     size_t width() const { return 2 * static_cast<size_t>(scorers) + 1; }

@@ -68,8 +68,10 @@ TEST(DeepCut, OneThatLeavesLittleToSpareHasRoomForARiseInDemand) {
   EXPECT_EQ(trial.Unanswered(), 0);
 }
 
+// It shows on about one seed in thirty.
 TEST(KnownBugOfChance, BaselinesThatAlmostFillADividedBudgetAreRefusedNowAndThen) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(RefusedOnOtherSeeds(RiseAfterACutWithLittleToSpare()), 0), "RefusedOn");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(RefusedOnOtherSeeds(RiseAfterACutWithLittleToSpare(), {}, 150), 0),
+                          "RefusedOn");
 }
 
 // The hosts that the cut leaves working could not serve the baselines, even at the host budget.

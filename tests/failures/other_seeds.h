@@ -4,10 +4,10 @@
 
 namespace tariff::lab {
 
-// What the first of 30 other seeds to refuse anything refuses. Which seed that is moves with any change of
-// timing.
-inline int64_t RefusedOnOtherSeeds(Scenario scenario, const sim::Options& options = {}) {
-  for (int tried = 0; tried < 30; ++tried) {
+// What the first of so many other seeds to refuse anything refuses. Which seed that is moves with any change
+// of timing.
+inline int64_t RefusedOnOtherSeeds(Scenario scenario, const sim::Options& options = {}, int seeds = 30) {
+  for (int tried = 0; tried < seeds; ++tried) {
     scenario.seed += 100;
     Trial trial(scenario, options);
     trial.Finish();

@@ -437,8 +437,10 @@ void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product&
   }
   // It is the sum of each hop's worst usual delay. The hops' own margins cover the first few milliseconds.
   const Duration delay = std::max(work.attempt.margin - FromMillis(5), Duration::zero());
-  // With so little time, a baseline that may be late is better than a refusal.
-  const Duration margin = time_left < rhythm_.patience ? Duration::zero() : std::min(delay, time_left / 4);
+  // With so little of the caller's own time, a baseline that may be late is better than a refusal.
+  const Duration patience =
+      work.entry.short_timeout ? PatienceFor(*work.entry.short_timeout) : rhythm_.patience;
+  const Duration margin = time_left < patience ? Duration::zero() : std::min(delay, time_left / 4);
   const DepthSet excluded = (*ranking)->Excluded();
   const DepthSet depths = work.terms.handoff || work.tail->has_resume()
                               ? DepthsOfLeg(pipeline, product.scorers, excluded, time_left - margin, work)

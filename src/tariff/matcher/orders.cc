@@ -93,7 +93,7 @@ Order* Orders::Open(Time now, Peer& gateway, frame::Work&& work, bool trusted) {
   order.gateway_id = attempt.id;
   order.waited = waited;
   order.core_wait = mesh_.network().CoreWait(now, waited);
-  if (work.entry.short_timeout) order.timeout = *std::exchange(work.entry.short_timeout, std::nullopt);
+  if (work.entry.short_timeout) order.timeout = *work.entry.short_timeout;
   order.may_bounce = work.attempt.may_bounce;
   order.retry = work.attempt.retry;
   order.earlier_casualties = StatedCasualties(attempt.casualties);

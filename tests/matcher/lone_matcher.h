@@ -128,7 +128,7 @@ class LoneMatcher final : private Network {
     if (message.beat().urgent()) peers_[static_cast<size_t>(link) - 1].beat_at = now_;
     if (!message.has_read_request()) return;
     *read_replies_.emplace_back().mutable_read_reply() =
-        AnswerRead(nullptr, message.read_request(), *snapshot_, /*partial=*/false);
+        AnswerRead(nullptr, message.read_request(), *snapshot_);
   }
   void SendFrame(LinkId link, frame::AnyConst frame) override {
     if (const auto* reply = std::get_if<const frame::Reply*>(&frame))

@@ -1,6 +1,10 @@
 // Goodput under an operator's cut to below the baselines' cost.
 #include <gtest/gtest-spi.h>
 
+#include <map>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "failures/other_seeds.h"
 #include "failures/trial.h"
@@ -47,7 +51,7 @@ TEST(DeepCut, GoesToTheClassAndRegionThatAnswerTheMostWithOrWithoutThePlanner) {
 
 // The baselines would take 0.8 of an even cut. They outgrow it a second later, so the planner would have
 // to move lane time to the quicker class just when none can be spared.
-Scenario RiseAfterACutWithLittleToSpare() {
+Scenario RiseAfterACutWithLittleToSpare(double cut = 0.074) {
   constexpr std::string_view kFleet = R"(
     deadline_ms = 90
     host_budget = 0.6
@@ -58,8 +62,10 @@ Scenario RiseAfterACutWithLittleToSpare() {
     regions.perth = { hosts = { cpu = 6, tpu = 3 }, rate = 1100, rtt_ms = { accra = 16 } }
     regions.accra = { hosts = { cpu = 13, tpu = 3 }, rate = 1100 }
   )";
-  return Script(8s, kFleet, R"({ at_s = 3.1, do = "budget", value = 0.089 },
-                               { at_s = 4.3, do = "budget", value = 0.074 })");
+  return Script(8s, kFleet,
+                absl::StrCat(R"({ at_s = 3.1, do = "budget", value = 0.089 },
+                                            { at_s = 4.3, do = "budget", value = )",
+                             cut, " }"));
 }
 
 TEST(DeepCut, OneThatLeavesLittleToSpareHasRoomForARiseInDemand) {
@@ -68,10 +74,30 @@ TEST(DeepCut, OneThatLeavesLittleToSpareHasRoomForARiseInDemand) {
   EXPECT_EQ(trial.Unanswered(), 0);
 }
 
-// It shows on about one seed in thirty.
+// After the rise, baselines take 0.96 of that cut, and one seed in thirty refuses. They take 0.98 of this
+// one, and one in five does. A run counts only if the cut would pay for each request's baseline once.
 TEST(KnownBugOfChance, BaselinesThatAlmostFillADividedBudgetAreRefusedNowAndThen) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(RefusedOnOtherSeeds(RiseAfterACutWithLittleToSpare(), {}, 150), 0),
-                          "RefusedOn");
+  constexpr double kCut = 0.072;
+  constexpr double kLanes = 43 * 2 + 9 * 4;
+  Scenario first = RiseAfterACutWithLittleToSpare(kCut);
+  first.seed += 100;
+  const double refused = FirstAbove(0, first, 60, [&](const Scenario& scenario) {
+    Trial trial(scenario);
+    std::map<std::pair<uint64_t, HostId>, Duration> baselines;
+    trial.on_grant = [&](const GrantRow& grant) {
+      if (!grant.optional) baselines[{grant.request_id, grant.host}] += grant.duration;
+    };
+    trial.Finish();
+    Duration answered{};
+    for (const RecordRow& row : trial.records()) {
+      if (row.request.due >= 6s) answered += baselines[{row.request.id, row.host}];
+    }
+    const auto offered = static_cast<double>(trial.Sum(6s, 8s).offered);
+    const double lanes =
+        Seconds(answered) / 2 * offered / (offered - static_cast<double>(trial.Unanswered(6s)));
+    return lanes <= kCut * kLanes ? static_cast<double>(trial.Unanswered()) : 0;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 
 // The hosts that the cut leaves working could not serve the baselines, even at the host budget.

@@ -6,6 +6,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "failures/known.h"
+#include "failures/other_seeds.h"
 #include "failures/trial.h"
 #include "lab/random_faults.h"
 
@@ -154,8 +155,8 @@ TEST_P(OneCallUnderRandomFaults, RepeatsNothingIfThatIsForbidden) {
 
 INSTANTIATE_TEST_SUITE_P(, OneCallUnderRandomFaults, ::testing::Range(1, 5));
 
-Scenario WithFault(const char* fault, int seed) {
-  Scenario scenario = Script(12s, Replicas(600), fault);
+Scenario WithFault(const char* fault, int seed, int rate = 600) {
+  Scenario scenario = Script(12s, Replicas(rate), fault);
   scenario.seed = seed;
   return scenario;
 }
@@ -163,11 +164,17 @@ Scenario WithFault(const char* fault, int seed) {
 // Budgets are promised to hold only through a tenfold slowdown, but two calls a request keep them here.
 TEST(KnownBugOfOneCall, ATwentyfoldSlowdownOverspendsItsHost) {
   for (const auto& [calls, seed] : {std::pair(Calls::kOne, 8), std::pair(Calls::kNeverTwo, 0)}) {
-    CountedTrial trial(WithFault(kTwentyfold, seed), calls);
-    trial.Finish();
-    EXPECT_EQ(trial.Figure("late"), 0);
-    EXPECT_LT(trial.Figure("host_spend_peak"), 1.12);
-    KNOWN_TO_FAIL(EXPECT_LE(trial.Figure("host_spend_peak"), 1.05));
+    const auto peak = [calls = calls](const Scenario& scenario) {
+      CountedTrial trial(scenario, calls);
+      trial.Finish();
+      EXPECT_EQ(trial.Figure("late"), 0);
+      EXPECT_LT(trial.Figure("host_spend_peak"), 1.12);
+      return trial.Figure("host_spend_peak");
+    };
+    // With fewer requests the calls are deeper, and most seeds show it.
+    const double worst = std::max(peak(WithFault(kTwentyfold, seed)),
+                                  FirstAbove(1.05, WithFault(kTwentyfold, seed, /*rate=*/250), 20, peak));
+    KNOWN_TO_FAIL(EXPECT_LE(worst, 1.05));
   }
 }
 
@@ -186,16 +193,26 @@ TEST(KnownBugOfOneCall, OverlappingFaultsRefuseOverOneInAThousand) {
 
 // Every fault is undone by 15 s.
 TEST(KnownBugOfOneCall, WithoutSecondCallsRefusalsOutlastTheFaults) {
-  CountedTrial trial(Faulty(0), Calls::kNeverTwo);
-  trial.FinishAndCheck({"refused_by_worst_fault", "refused_without_cause", kShortByDrift});
-  EXPECT_EQ(trial.MostCalls(), 1);
-  KNOWN_TO_FAIL(EXPECT_EQ(trial.Unanswered(18s), 0));
+  const double afterwards = FirstAbove(0, Faulty(0), 20, [](const Scenario& scenario) {
+    CountedTrial trial(scenario, Calls::kNeverTwo);
+    trial.FinishAndCheck({"refused_by_worst_fault", "refused_without_cause", kShortByDrift});
+    EXPECT_EQ(trial.MostCalls(), 1);
+    return static_cast<double>(trial.Unanswered(18s));
+  });
+  KNOWN_TO_FAIL(EXPECT_EQ(afterwards, 0));
 }
 
 TEST(KnownBugOfOneCall, ASlowHostRefusesABaselineThatItHasRoomFor) {
-  CountedTrial trial(WithFault(kTenfold, 6), Calls::kNeverTwo);
-  trial.FinishAndCheck({"refused_by_worst_fault", "refusals_under_hard_limit"});
-  KNOWN_TO_FAIL(EXPECT_EQ(trial.Figure("refusals_under_hard_limit"), 0));
+  CountedTrial tenfold(WithFault(kTenfold, 6), Calls::kNeverTwo);
+  tenfold.FinishAndCheck({"refused_by_worst_fault", "refusals_under_hard_limit"});
+  // A twentyfold slowdown shows it far more often, on about one seed in four.
+  const double twentyfold = FirstAbove(0, WithFault(kTwentyfold, 6), 40, [](const Scenario& scenario) {
+    CountedTrial trial(scenario, Calls::kNeverTwo);
+    trial.Finish();
+    EXPECT_EQ(trial.Figure("late"), 0);
+    return trial.Figure("refusals_under_hard_limit");
+  });
+  KNOWN_TO_FAIL(EXPECT_EQ(tenfold.Figure("refusals_under_hard_limit") + twentyfold, 0));
 }
 
 TEST(KnownBugOfOneCall, TheCheckerTakesADriftingClockForAnOverfullCall) {

@@ -1,7 +1,5 @@
 # Four fault tests that passed by the luck of their seeds
 
-**These mends are at 12cfb5e1, and [not yet in the product](withheld-majorities.md).**
-
 [Majorities](withheld-majorities.md) shift the timing of every simulated run, and twelve fault tests then failed. For four of them, we traced the misses on other seeds to their causes.
 All figures are simulated, with majorities.
 

@@ -1,7 +1,5 @@
 # Split shards, and floors that lag
 
-**These mends are at 12cfb5e1, and [not yet in the product](withheld-majorities.md).**
-
 [Majorities](withheld-majorities.md) shift the timing of every simulated run, and seven tests of matchers and floors then failed. We traced their misses on other seeds, and mended the product.
 No test's limits, timing or seed changed. [Four other tests](lucky-tests.md) have their own entry. All figures are simulated.
 
@@ -59,4 +57,4 @@ With guests of several matchers, each now gets at most an even part of its own m
 
 `Subleases.HostsThatGoBack*` spends about 0.87 of the cap in its leanest second, and wants 0.85. Hosts idle as they move, and the last ones hold budget that they get no work for.
 
-Five more tests failed after these mends. [Their causes](withheld-majorities.md) are with the list of what still fails.
+Five more tests failed after these mends. [Their causes](withheld-majorities.md) are with the story of the landing.

@@ -6,7 +6,7 @@ Each entry on a change has its own numbers. This one lists what nobody has measu
 | --- | --- |
 | Speed | Only [`one_machine`](where-the-time-goes.md) was timed on a quiet machine. `bidder`, `fast_cards_20ms`, HAProxy's comparison, unary gRPC, ONNX files and the overload scripts were not run on fixed frames. Payloads of 100 KB were timed only on a busy machine, where a gateway took the same time. |
 | [Watts](watts.md), [the faster planner](planning-in-a-second.md) | Only their author has tested them. The referee judged a simulated run of watts, and no real one. |
-| An heir's guests | The mend that lends no floor to another matcher's hosts has no test that fails without it in this tree. It was found with majorities in, and nobody else has reviewed it. |
+| An heir's guests | The mend that lends no floor to another matcher's hosts has no test of its own. One run of `Amnesia.SpendsNothingThatWasLent*` found it by chance, and nobody else has reviewed it. |
 | Admission when capacity swings | In the unit harness, goodput fell with each swing, to 692 to 1,661 of 2,400 that fit. Ports of `RefusalsHoldBetweenThePeaks*` and `DepthCreepsBack*` both fail, and are not in the tree. |
 | [Admission](admission.md), [sick replicas](sick-replicas.md), [costs](true-costs.md) | Only their authors have tested them. Shedding before a model server was not run again. |
 | [Declared models](declaring-a-model.md) | A tester's finds were mended in be4b1bba, which no new tester has tried. |

@@ -1,35 +1,40 @@
-# Why majorities are withheld, and what still fails
+# Why majorities were withheld twice
 
 [Majorities](majorities.md) and [hosts' claims](host-claims.md) close four ways to lose a change or lower a version. They were whole at commit a51e49ce, and the next commit took them out, because twelve fault tests failed.
-They are whole again at 12cfb5e1, with mends for the faults behind those tests, but **that commit is not in the product**: one test still fails there. All figures are simulated, and of that commit.
+They were whole again at 12cfb5e1, with mends for the faults behind those tests, but one test still failed. They are now in the product. All figures are simulated.
 
-The history holds 12cfb5e1 by a merge that took none of its changes. To bring it in, cherry-pick from `git merge-base 12cfb5e1 44850c56` on. Only "Lend no matcher's floor to another's guests" is already in.
-The product has since changed how [a busy host](host-speed.md) plans, which draws some runs again. So land it before any other change of timing.
+## Short callers in a nearly full fleet
 
-## The test that fails
+`ShortCallers.AreRefusedNoMoreOftenForALongPolicyInANearlyFullFleet` wants no more refusals under a policy of 1,000 ms than under one of 140. Callers give 140 ms in both. At 12cfb5e1 it got 28 and 25.
+It is unchanged and passes now, but **it is still a coin toss**, and any change of timing draws it again.
 
-`ShortCallers.AreRefusedNoMoreOftenForALongPolicyInANearlyFullFleet` gets 28 refusals under a policy of 1,000 ms and 25 under one of 140, and wants no more under the first. Callers give 140 ms in both.
-
-| seeds 6 to 35 | refusals | of those, timed out | seeds with none | most on one seed | blocks of five that miss |
+| seeds 6 to 35, at 12cfb5e1 | refusals | of those, timed out | seeds with none | most on one seed | blocks of five that miss |
 | --- | --- | --- | --- | --- | --- |
 | policy of 140 ms | 179 | 1 | 20 | 57 | |
 | policy of 1,000 ms | 126 | 28 | 6 | 26 | 3 of 6 |
 | the same, with the margin below | 107 | 16 | 9 | 22 | 3 of 6 |
 
-So the long policy refuses no more in all, but on more seeds, and the test is a coin toss. We traced two kinds of refusal.
+**A short request was admitted with no margin.** A host drops the margin for the way back when less than a patience is left. It took that from the policy, 150 ms, and not from the caller, 23 ms.
+The matcher now passes the caller's timeout on, and the host goes by it.
 
-- **Both regions are full for a moment,** under either policy. East's gateways send their overflow west by a load that is 25 ms old. West then refuses by value, and so does east on the request's return. This is most of them.
-- **A short request is admitted with no margin.** `HostRole::Begin` drops the margin for the way back when less than a patience is left, and takes that from the policy: 150 ms, and not the caller's 23. The answer then reaches the matcher 1 to 3 ms late.
-  For the last row, the matcher passed `short_timeout` on and the host went by it. That is right, but the gain is within chance and it changes every run with short callers, so it is not in the tree.
+**Copies of queued requests feed the queues.** This is most of the refusals, and is not mended. A baseline that has waited for half of its time is copied to the other region, which has room for a moment. Both copies then run.
+In each spell of refusals, 10 to 20% of the requests ran twice, in a fleet with 10% to spare. In calm spells about 1% did. We had blamed a load that is 25 ms old, which only starts such a spell.
 
-Equal rates would still miss half of the time. The test passes for good only if the first kind is mended, or if a reviewed successor leaves room for chance. The bug that it guards against refused over 300 under both policies.
+We tried one rule: while a request waits in a crowded queue, room in a region that was crowded in the last 3 s is no reason for a copy. On seeds 1 to 15 it left 1 refusal under the short policy and 11 under the long one.
+So the test would then fail, and rightly. Under the long policy twice as many requests are still resent, and most of the 11 are baselines that end a few milliseconds too late. The rule is not in the product until that is traced.
 
-## What has been run
+## Known bugs that no longer showed on their seeds
 
-Of the 831 tests in `failures_test`, the other 830 pass. 197 of them ran on the last code, with those of slow classes and heirs among them. The rest ran one commit earlier, before a matcher remembered a slow pool for three reports.
-Of the unit tests, only `MatchersPools.*` ran after the last mends.
+Four expected failures rested on chance, and the new timing hid their bugs. None of the bugs is mended. Each successor keeps its limit, and stops at the first seed that shows the bug.
 
-**Not built or run since the last rebase:** the other simulations (`budget_test`, `check_test`, `control_test`, `handoff_test`, `learn_test`, `sim_test`, `stage_test`), the daemons, the tests on real processes, and anything with GCC. Run those first.
+| test | its own case now shows it on | successor | that shows it on |
+| --- | --- | --- | --- |
+| `KnownBugOfOneCall.ATwentyfoldSlowdown*` | 0 of 48 runs | The same two runs, and then 250 requests a second, where calls are deeper. | 12 of 16 runs |
+| `KnownBugOfOneCall.ASlowHostRefuses*` | 0 of 24 seeds | The same run, and then a twentyfold slowdown. | 7 of 24 seeds |
+| `KnownBugOfOneCall.WithoutSecondCalls*` | not its own seed | The same run, and then the same faults on other seeds. | 6 of 8 seeds |
+| `KnownBugOfChance.BaselinesThatAlmostFill*` | 4 of 120 seeds, at 12cfb5e1 | The same seeds, under a cut of 0.072 for 0.074. A run counts only if the cut would pay for each baseline once. | 4 of 20 seeds |
+
+The last is the storm of copies again. A seed refuses either about none or over 100, and in the one that we traced a tenth of the requests ran twice. A burst of 150 requests in a tenth of a second did not provoke it, and nor did a steeper rise.
 
 ## Tests that pass, but miss on other seeds
 
@@ -41,7 +46,6 @@ Any change of timing draws these again. [Split shards](split-shards.md) and [luc
 | `Subleases.HostsDoNotLeave*` | 3 of 48 |
 | `*LeavesEachCellThatStarts*`, `SilentLink.CostsNoAnswer*`, `Subleases.AMatcherThatDiesOrStops*` | 1 of 48 each |
 | `KnownBugOfHandOver.ABaselineWhose*` | about 2%, by calculation |
-| `KnownBugOfChance.BaselinesThatAlmostFill*` | under 1%, by calculation |
 
 ## The last mends
 
@@ -54,11 +58,10 @@ Any change of timing draws these again. [Split shards](split-shards.md) and [luc
 - **A crew** that has to grow on a tight floor for another reason still idles as much. No test shows that now.
 - **The drain** now refuses 63 requests on average where it refused 233, and its last one at 0.43 s and not at up to 1.27 s, on 16 seeds. The lease and the grant's trip are left, so the known bug stands.
 - **The slow class** misses too seldom for that count to show much. On 16 seeds, two reports in a row had the policy's pace 3 times, and now never do. One longer spell, as the class first lost its budget, is the same in both, and we did not trace it.
-- **`BaselinesThatAlmostFill*` is not mended.** None of its 30 seeds refused, but 4 of the next 90 did: 1, 1, 3 and 79 requests. Without majorities, 30 seeds had none either. The test now searches 150 seeds and stops at the 50th, which takes minutes. That change has not been reviewed.
 
 **Wrong guesses.** That the crew was too thin: twelve thin shares refuse nothing, and the move did. That the planner had forgotten the slow class's other scorers. That its probing host was idle and in debt: its spend was that of two baselines a second.
 
-## Why they were taken out
+## Why they were first taken out
 
 A version now reaches routers a save and a round trip later, and each simulated fleet has one more coordinator. So every simulated run takes another course, as if it had another seed.
 We ran each of the twelve on many seeds of 0.5.0 too. Two causes were real, and were mended at a51e49ce: a cut that went to a standby, and a new planner that waited a tick too long. After that, the rates were alike.

@@ -16,7 +16,6 @@ import pytest
 
 from by_hand import ByHand
 from harness import ROOT, wait_for
-from known_bug import known_bug, promise
 
 RECORDED_IP = "127.177.159.129"
 
@@ -167,7 +166,6 @@ def test_a_backup_restores_with_its_history(fleet, release):
     assert_serves(fleet, release)
 
 
-@known_bug("the absent region is taken to hold all of the backup's tight cap, and so all of a raise")
 def test_a_raise_after_restoring_a_tight_cap_needs_no_retire(fleet):
     release = Release("0.1.0")
     restore(fleet, release)
@@ -177,9 +175,9 @@ def test_a_raise_after_restoring_a_tight_cap_needs_no_retire(fleet):
     until = time.monotonic() + 12
     while not (served := answers(fleet)) and time.monotonic() < until:
         time.sleep(0.5)
+    assert served, "no answer while the absent region is not retired"
     fleet.tariff("retire", "far/unknown")
     wait_for(lambda: answers(fleet), "an answer")
-    promise(served, "an answer while the absent region is not retired")
 
 
 def test_a_policy_file_means_what_it_meant(fleet, release):

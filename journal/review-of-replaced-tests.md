@@ -47,3 +47,22 @@ The other tests that went since 0.5.0 are in [old releases](retiring-old-release
 We found no way in 95be04c7. Its wait starts at the latest release, and only once the released version is at least its epoch. A coordinator's versions only rise, so that is never before a majority had saved the claim.
 The clock is read after the message that tells of the save, so a pause cannot date it earlier. A predecessor's last good read began before then.
 The change does remove up to a tick of slack, and its own test bounds the wait only from above.
+
+## The review before majorities landed
+
+Another reader checked the tests that had changed since. These were found as strict: the three `KnownBugOfOneCall.*`, `Rolls.*`, the held baselines on 64 seeds, the raise after a restore,
+and seven of the eight successors of the tests that went with half of the coordinators, given an odd number of them.
+
+| test | finding | outcome |
+| --- | --- | --- |
+| `RefusedOnOtherSeeds` | It no longer forbade late answers. | Restored. |
+| `KnownBugOfChance.BaselinesThatAlmostFill*` | The same. It had also dropped its 30 seeds at 0.074, and counted refusals from before the span that it checks. | All three are mended. |
+| `ACellThatReturns*` | Any number of hosts could have no allowance. The review asked for at most one. | **Open.** That fails in all 8 phases, with two parked. A build without majorities also ran a crew of five of the seven, in the one phase that we compared. The test now allows two, which no second reader has checked. |
+| `SecondFault.ThatCloses*` | It newly excuses requests of 3,900 to 3,920 ms that first ran in central. That was found reasoned and narrow. | A corrected test. The old window fails on seed 1, by a request of 3,913 ms that ran in central, 95 ms away. |
+| `FullOnesAcknowledgeNoChange*` | It passed, and is now inverted, with a new `KnownBugOfFullFolders`. | **Open.** No change may be acknowledged, but hosts should not wait. |
+| `test_a_new_authority_needs_no_new_version` | A sleep of 4 s hides a new limit on restarts. | **Open.** |
+| `Handover.NorOneThatStartsInANewPodEachTime` | Its span went from 3 to 5.5 s. | A host without a claim now waits 5 s, on purpose. |
+| All that use `Cells` | Hosts share a claim that no real one gets. | **Open.** No cell runs without that. |
+| `ForgottenRestore`, `ForkedStore` | They now clear the hosts' memory. | **Open.** They do not also run with it kept. |
+
+Also open: a host's version can fall after one name ran on two machines at once, and a restore under new names while routers run. A check on real processes once reported that a host had served version 0, which is not traced.

@@ -81,13 +81,14 @@ TEST(KnownBugOfChance, BaselinesThatAlmostFillADividedBudgetAreRefusedNowAndThen
   constexpr double kLanes = 43 * 2 + 9 * 4;
   Scenario first = RiseAfterACutWithLittleToSpare(kCut);
   first.seed += 100;
-  const double refused = FirstAbove(0, first, 60, [&](const Scenario& scenario) {
+  const double tighter = FirstAbove(0, first, 60, [&](const Scenario& scenario) {
     Trial trial(scenario);
     std::map<std::pair<uint64_t, HostId>, Duration> baselines;
     trial.on_grant = [&](const GrantRow& grant) {
       if (!grant.optional) baselines[{grant.request_id, grant.host}] += grant.duration;
     };
     trial.Finish();
+    EXPECT_EQ(trial.Figure("late"), 0);
     Duration answered{};
     for (const RecordRow& row : trial.records()) {
       if (row.request.due >= 6s) answered += baselines[{row.request.id, row.host}];
@@ -95,8 +96,9 @@ TEST(KnownBugOfChance, BaselinesThatAlmostFillADividedBudgetAreRefusedNowAndThen
     const auto offered = static_cast<double>(trial.Sum(6s, 8s).offered);
     const double lanes =
         Seconds(answered) / 2 * offered / (offered - static_cast<double>(trial.Unanswered(6s)));
-    return lanes <= kCut * kLanes ? static_cast<double>(trial.Unanswered()) : 0;
+    return lanes <= kCut * kLanes ? static_cast<double>(trial.Unanswered(6s)) : 0;
   });
+  const double refused = RefusedOnOtherSeeds(RiseAfterACutWithLittleToSpare()) + tighter;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 

@@ -123,14 +123,19 @@ TEST(ShortDeadline, ACellThatReturnsUnderACapHasRoomForItsBaselines) {
                                     Seconds(back - 3s), " }")),
                 {{.noise = {.stalls_per_second = 0}}});
     trial.run().RunUntil(back + 450ms);
-    // The baselines take 0.17 of each host. Any one host may be parked, and then has no allowance.
+    // The baselines take 0.17 of each host. The cap pays for a crew of five, and the others are parked.
     double allowances = 0;
+    int parked = 0;
     for (int host = 0; host < 7; ++host) {
       const double allowance = trial.Metric(trial.Find(Kind::kHost, host, 1), "tariff_host_allowance");
       allowances += allowance;
-      if (allowance == 0) continue;
-      EXPECT_GT(allowance, 0.2) << "host " << host;
+      if (allowance == 0) {
+        ++parked;
+      } else {
+        EXPECT_GT(allowance, 0.2) << "host " << host;
+      }
     }
+    EXPECT_LE(parked, 2);
     EXPECT_GT(allowances, 7 * 0.2);
     trial.FinishAndCheck();
     EXPECT_EQ(trial.Unanswered(4s), 0);

@@ -23,6 +23,7 @@ inline double RefusedOnOtherSeeds(Scenario scenario, const sim::Options& options
   return FirstAbove(0, scenario, 30, [&](const Scenario& drawn) {
     Trial trial(drawn, options);
     trial.Finish();
+    EXPECT_EQ(trial.Figure("late"), 0);
     return static_cast<double>(trial.Unanswered());
   });
 }

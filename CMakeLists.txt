@@ -33,8 +33,8 @@ foreach(folder IN ITEMS
     proto src/tariff/disk src/tariff/economy src/tariff/frame src/tariff/budget src/tariff/policy src/tariff/cost src/tariff/membership
     src/tariff/stage src/tariff/mesh src/tariff/learn src/tariff/admin
     src/tariff/host src/tariff/matcher src/tariff/gateway src/tariff/client src/tariff/control
-    src/tariff/net src/tariff/store src/tariff/live src/tariff/node src/tariff/models src/tariff/service
-    src/fennel src/lab src/cli)
+    src/tariff/net src/tariff/store src/tariff/live src/tariff/join src/tariff/node src/tariff/models
+    src/tariff/service src/fennel src/lab src/cli)
   add_subdirectory(${folder})
 endforeach()
 

@@ -1,9 +1,13 @@
 # `cpack`: a Debian package of the programs, with systemd units that are not enabled and settings in /etc/tariff.
 # One drop-in for the prefix `tariff-` would also apply to a user's own units, such as tariff-ranker.
-foreach(role IN ITEMS coordinator gateway host matcher store)
+foreach(role IN ITEMS coordinator gateway host matcher store server joined-host)
   set(unit tariff-${role}.service)
   install(FILES deploy/systemd/${unit} DESTINATION /lib/systemd/system COMPONENT services EXCLUDE_FROM_ALL)
   install(FILES deploy/systemd/common.conf DESTINATION /lib/systemd/system/${unit}.d COMPONENT services
+    EXCLUDE_FROM_ALL)
+endforeach()
+foreach(role IN ITEMS server joined-host)
+  install(FILES deploy/systemd/joined.conf DESTINATION /lib/systemd/system/tariff-${role}.service.d COMPONENT services
     EXCLUDE_FROM_ALL)
 endforeach()
 install(PROGRAMS deploy/systemd/renew-credentials DESTINATION /usr/lib/tariff COMPONENT services EXCLUDE_FROM_ALL)
@@ -29,7 +33,7 @@ set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-# Only store members and the lab need these, and installing etcd-server starts an etcd of its own.
+# Only servers, store members and the lab need these, and installing etcd-server starts an etcd of its own.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, etcd-client, iproute2, iptables, nftables")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 foreach(file IN ITEMS conffiles postinst prerm postrm)

@@ -15,5 +15,5 @@ its fix and its test.
 | hosts | [wake-ups](host-wake-ups.md), [long queues](long-queues.md), [real lanes](real-lanes.md), [real hosts](real-hosts.md), [a host for an HTTP service](http-service-host.md), [one call a request](one-call.md), [the order of work](order-of-work.md), [shared calls](shared-calls.md), [whole stages](whole-stages.md), [a model's layout](finding-a-layout.md), [declaring it](declaring-a-model.md), [due times](due-times.md), [its own time](a-hosts-own-time.md), [what a request costs inside it](host-speed.md), [its jobs and replies](host-jobs.md), [overruns](overruns.md), [several lanes pay](several-lanes-pay.md), [one owner of costs](one-owner-of-costs.md), [true costs](true-costs.md), [a line for each scorer](a-line-for-each-scorer.md), [models with no glue code](models.md), [the Python package](python.md) |
 | the lab | [the simulator](simulator.md), [the checker](checker.md), [the check from outside](outside-check.md), [a check of the faster request path](check-of-the-request-path.md), [a check of leases, caps and staging](check-of-leases.md), [a check of callers, outcomes and clocks](check-of-callers.md), [a check after the last fixes](check-of-the-record.md), [a review of the tests](review-of-tests.md), [of the replaced ones](review-of-replaced-tests.md), [the tests that went](tests-that-went.md), [real networks](real-network.md), [a busy machine](measuring-on-a-busy-machine.md), [stand-ins](stand-ins.md), [rivals](rival-allocators.md), [savings in hosts](savings-in-hosts.md), [the results of 0.1.0](results-of-0.1.0.md), [what if](what-if.md), [products, handoffs and caches](platform-lab.md), [what is unchecked](unchecked-since-0.5.0.md) |
 | watching | [true reports](true-reports.md), [the headline](a-headline-that-hides-nothing.md), [seeing why, and usage](seeing-why.md) |
-| building | [packaging and CI](packaging.md), [Kubernetes](kubernetes.md) |
+| building | [packaging and CI](packaging.md), [a fleet in one command](one-command.md), [Kubernetes](kubernetes.md) |
 | the manual | [a first reading](first-reading.md); from earlier manuals: [figures](earlier-figures.md), [figures from before 0.5.0](figures-before-0.5.0.md), [thresholds](thresholds.md), [details of the lab](lab-details.md), [fine print](fine-print.md) |

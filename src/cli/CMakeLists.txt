@@ -14,6 +14,7 @@ target_link_libraries(tariff PRIVATE
   tariff_store_guard
   tariff_policy_file
   tariff_rivals
+  tariff_server
   tariff_sim
   tariff_whatif
   tariff_store

@@ -15,6 +15,8 @@ void AddCerts(CLI::App& app);
 void AddDemo(CLI::App& app, CLI::App& lab);
 void AddLabRun(CLI::App& lab);
 void AddLabRanker(CLI::App& lab);
+void AddServer(CLI::App& app);
+void AddMachines(CLI::App& app);
 void AddStore(CLI::App& app);
 void AddStatus(CLI::App& app);
 void AddRankAndExplain(CLI::App& app);

@@ -50,6 +50,8 @@ int main(int argc, char** argv) {
   tariff::cli::AddCaps(app);
   tariff::cli::AddModel(app);
   tariff::cli::AddCerts(app);
+  tariff::cli::AddServer(app);
+  tariff::cli::AddMachines(app);
   tariff::cli::AddHost(app);
   tariff::cli::AddStore(app);
   tariff::cli::AddRoles(app);

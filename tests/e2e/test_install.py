@@ -16,12 +16,17 @@ from harness import BIN, ROOT, SMALL_FLEET, loopback_address, popen, wait_for
 pytestmark = pytest.mark.install
 
 ROLES = ("coordinator", "matcher", "gateway", "host")
+SERVICE = ROOT / "examples/http-service/service.py"
 
 
 def run(*command, **options):
     result = subprocess.run(list(map(str, command)), capture_output=True, text=True, **options)
     assert result.returncode == 0, result.stdout + result.stderr
     return result.stdout
+
+
+def output_of(*command):
+    return subprocess.run(command, capture_output=True, text=True).stdout
 
 
 @pytest.fixture(scope="module")
@@ -46,7 +51,7 @@ def test_the_package_enables_nothing_and_keeps_settings(root):
 def test_the_package_confines_its_own_units_and_no_others(root):
     units = root / "lib/systemd/system"
     assert {path.name for path in units.glob("*.d")} == {f"{unit.name}.d" for unit in units.glob("*.service")}
-    for role in (*ROLES, "store"):
+    for role in (*ROLES, "store", "server", "joined-host"):
         assert "DynamicUser=yes" in (units / f"tariff-{role}.service.d/common.conf").read_text()
     assert os.access(root / "usr/lib/tariff/renew-credentials", os.X_OK)
 
@@ -56,7 +61,7 @@ def start_unit(stack, root, machine, role, certs, variables, own=""):
     unit = (root / f"lib/systemd/system/tariff-{role}.service").read_text()
     credentials = machine / f"{role}-credentials"
     credentials.mkdir()
-    for name in re.findall(r"^LoadCredential=(.*):/etc/tariff/certs/\1$", unit, re.M):
+    for name in re.findall(r"^LoadCredential=(.*):/etc/tariff/(?:certs/)?\1$", unit, re.M):
         shutil.copy(certs / (own if name.startswith("host.") else "") / name, credentials)
     credentials.chmod(0o500)
     command = string.Template(re.search("^ExecStart=(.*)", unit, re.M)[1]).substitute(variables)
@@ -103,6 +108,37 @@ def test_the_deployment_guide_works_with_the_package(root, tmp_path):
         answer = json.loads(wait_for(lambda: attempt("tariff rank", "--json"), "an answer"))["answer"]
         assert len(answer["items"]) == 10
         assert answer["host"] in ("east/gen2/rank-1", "east/gen2/rank-2")
+
+
+def test_the_first_page_for_an_http_service_works_with_the_package(root, tmp_path):
+    ip = loopback_address()
+    page = (root / "usr/share/doc/tariff/http-service.md").read_text().replace("127.0.0.1", ip)
+    policy = re.search(r"^```toml\n(.*?)^```", page, re.M | re.S)[1]
+    assert policy.count("\n") < 20
+    (tmp_path / "policy.toml").write_text(policy)
+    server, host = re.findall(r"^    (tariff.*) &$", page, re.M)
+    curl = shlex.split(re.search(r"^\$ (curl .*)", page, re.M)[1])
+    variables = {"PATH": f"{root}/usr/bin:{os.environ['PATH']}", "XDG_STATE_HOME": str(tmp_path)}
+    with contextlib.ExitStack() as stack:
+        for command in f"{SERVICE} {ip}:8000", f"{server} --listen {ip}", host:
+            process = popen(shlex.split(command), cwd=tmp_path, env=os.environ | variables)
+            stack.callback(stack.enter_context(process).kill)
+        wait_for(lambda: re.search("X-Tariff-Depth: (wide|full)", output_of(*curl)))
+
+
+def test_the_units_of_a_server_and_its_host_run_from_a_prepared_folder(root, tmp_path):
+    ip = loopback_address()
+    run(root / "usr/bin/tariff", "server", "--prepare", "--new", ROOT / "examples/http-service/policy.toml",
+        "--listen", ip, "--data", tmp_path / "server")
+    page = (root / "usr/share/doc/tariff/servers.md").read_text()
+    settings = re.search(r"^```toml\n(.*?)^```", page, re.M | re.S)[1]
+    (tmp_path / "node.toml").write_text(re.sub(r"(10|127)\.0\.0\.1", ip, settings))
+    with contextlib.ExitStack() as stack:
+        stack.callback(stack.enter_context(popen([SERVICE, f"{ip}:8000"])).kill)
+        start_unit(stack, root, tmp_path, "server", tmp_path, {})
+        wait_for((tmp_path / "server/host.secret").exists, "the secret")
+        start_unit(stack, root, tmp_path, "joined-host", tmp_path / "server", {})
+        wait_for(lambda: "best" in output_of("curl", f"{ip}:7480/?q=a"))
 
 
 def test_an_install_from_a_git_url_outlives_its_clone(tmp_path):

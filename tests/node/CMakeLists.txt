@@ -1,1 +1,1 @@
-tariff_test(node_test tariff_daemons tariff_host_node)
+tariff_test(node_test tariff_daemons tariff_host_node tariff_server)

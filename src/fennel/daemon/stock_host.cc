@@ -40,6 +40,7 @@ ScoringTime RunEmulated(tariff::HostProcess& process, const StockOptions& option
                                      [&](const Conditions& now) { host.SetSpeedFactor(now.speed_factor); });
   if (!watch.ok()) return watch.status();
   process.node().Run(host);
+  if (absl::Status ran = process.outcome(); !ran.ok()) return ran;
   return ranker.spent();
 }
 

@@ -203,6 +203,7 @@ absl::flat_hash_set<std::string_view> Gateway::AnsweringPeers(Time now) const {
 }
 
 void Gateway::Relink(Time now) {
+  const bool moved = config_.update_coordinators && config_.update_coordinators(config_.coordinators);
   warm_.Expire(now);
   if (links_.SetKeyed(warm_.any())) cells_.SetKeyed(warm_.any());
   if (std::exchange(listed_, directory_.revision()) != directory_.revision())
@@ -219,7 +220,7 @@ void Gateway::Relink(Time now) {
     if (!answering) answering = AnsweringPeers(now);
     return answering->contains(matcher);
   };
-  if (!links_.Update(now, works, crowding, owns, answers)) return;
+  if (!links_.Update(now, works, crowding, owns, answers) && !moved) return;
   std::vector<std::string> addresses = cells_.Adopt(snapshot(), *home_, links_.links());
   if (addresses.empty()) addresses = config_.seeds;
   addresses.insert(addresses.end(), config_.coordinators.begin(), config_.coordinators.end());

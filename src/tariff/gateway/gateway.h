@@ -31,6 +31,8 @@ struct GatewayConfig {
   // Where a process runs one such role on each of its threads: what they share, and this one's number.
   std::shared_ptr<GatewayProcess> process{};
   uint32_t thread = 0;
+  // If set, it is called now and then, and says whether it has changed `coordinators`.
+  std::function<bool(std::vector<std::string>& coordinators)> update_coordinators{};
 };
 
 // Takes requests on links with a client's credential, estimates them, and routes them to a cell. Each gets

@@ -433,6 +433,7 @@ void Matcher::OnPeerWork(Time now, Peer& gateway, frame::Work& work) {
 // A matcher without hosts may have no gateway either, through which it could report.
 void Matcher::KeepUplinks(Time now) {
   cut_off_at_ = ReachesControl(now) || gateways_ > 0 ? kNever : std::min(cut_off_at_, now);
+  if (config_.update_coordinators) config_.update_coordinators(config_.coordinators);
   std::vector<std::string> addresses = config_.coordinators;
   const auto own = std::ranges::find(listed_, self().name(), &membership::Member::name);
   if (cut_off_at_ < now && own != listed_.end() && listed_.size() > 1) {

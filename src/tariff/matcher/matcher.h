@@ -36,6 +36,8 @@ struct MatcherConfig {
   // Gets the policy's `sample_share` of decisions. May be empty.
   std::function<void(const Decision&)> on_decision;
   std::function<std::unique_ptr<Market>()> make_market = MakePricedMarket;
+  // If set, it is called now and then, and says whether it has changed `coordinators`.
+  std::function<bool(std::vector<std::string>& coordinators)> update_coordinators{};
 };
 
 // Feeds its hosts: picks the class and host for each request, and retries when one goes silent.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <openssl/pem.h>
+#include <openssl/x509v3.h>
 #include <sys/file.h>
 
 #include <memory>
@@ -56,13 +57,13 @@ std::string WithListsAsLines(const std::string& file, EVP_PKEY* key) {
   return kept;
 }
 
-// As a line; empty if it cannot be made.
-std::string ListOf(X509* certificate, EVP_PKEY* key) {
+// As a line; empty if it cannot be made. The list has the issuer and the end of `certificate`.
+std::string ListOf(ASN1_INTEGER* serial, X509* certificate, EVP_PKEY* key) {
   const List list(X509_CRL_new(), X509_CRL_free);
   const std::unique_ptr<ASN1_TIME, decltype(&ASN1_TIME_free)> now(X509_gmtime_adj(nullptr, 0),
                                                                   ASN1_TIME_free);
   X509_REVOKED* entry = X509_REVOKED_new();
-  X509_REVOKED_set_serialNumber(entry, X509_get_serialNumber(certificate));
+  X509_REVOKED_set_serialNumber(entry, serial);
   X509_REVOKED_set_revocationDate(entry, now.get());
   X509_CRL_add0_revoked(list.get(), entry);
   X509_CRL_set_version(list.get(), X509_CRL_VERSION_2);
@@ -102,15 +103,48 @@ absl::Status Revoke(const std::filesystem::path& folder, const std::filesystem::
         absl::StrCat(certificate.string(), " is no credential that ", authority,
                      ".key signed; an authority, and a key of the store, can only be replaced"));
   }
-  const std::string list = ListOf(revoked.get(), key.get());
+  const std::string list = ListOf(X509_get_serialNumber(revoked.get()), revoked.get(), key.get());
   if (list.empty()) return absl::InternalError("cannot make a revocation list: " + TakeTlsError());
-  // Commands that run side by side take turns, or each would drop the others' revocations.
-  const Descriptor turn(open(folder.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!turn || flock(turn.get(), LOCK_EX) != 0)
-    return absl::ErrnoToStatus(errno, "cannot lock " + folder.string());
+  const absl::StatusOr<Descriptor> turn = LockRevocations(folder);
+  if (!turn.ok()) return turn.status();
   const absl::StatusOr<std::string> before = ReadFile(authority + ".crt");
   if (!before.ok()) return before.status();
   return WriteDurably(authority + ".crt", WithListsAsLines(*before, key.get()) + list);
+}
+
+std::string SerialOf(const std::string& certificate) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> text(BIO_new_mem_buf(certificate.c_str(), -1), BIO_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> read(
+      PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
+  if (!read) return "";
+  const ASN1_INTEGER* serial = X509_get0_serialNumber(read.get());
+  const unsigned char* bytes = ASN1_STRING_get0_data(serial);
+  return absl::BytesToHexString(std::string(bytes, bytes + ASN1_STRING_length(serial)));
+}
+
+absl::StatusOr<std::string> RevocationOf(const std::filesystem::path& folder, const std::string& serial) {
+  const KeyPair authority = LoadKeyPair(folder / "ca");
+  const std::unique_ptr<ASN1_INTEGER, decltype(&ASN1_INTEGER_free)> number(
+      s2i_ASN1_INTEGER(nullptr, ("0x" + serial).c_str()), ASN1_INTEGER_free);
+  std::string list =
+      number && authority.key ? ListOf(number.get(), authority.certificate.get(), authority.key.get()) : "";
+  if (list.empty()) return absl::InternalError("cannot make a revocation list: " + TakeTlsError());
+  return list;
+}
+
+std::vector<std::string> RevocationsIn(const std::string& text) {
+  std::vector<std::string> lines;
+  for (absl::string_view line : absl::StrSplit(text, '\n')) {
+    if (absl::ConsumePrefix(&line, kLinePrefix) && ParseList(line))
+      lines.push_back(absl::StrCat(kLinePrefix, line, "\n"));
+  }
+  return lines;
+}
+
+absl::StatusOr<Descriptor> LockRevocations(const std::filesystem::path& folder) {
+  Descriptor turn(open(folder.c_str(), O_RDONLY | O_CLOEXEC));
+  if (turn && flock(turn.get(), LOCK_EX) == 0) return turn;
+  return absl::ErrnoToStatus(errno, "cannot lock " + folder.string());
 }
 
 absl::Status HeedRevocations(const std::filesystem::path& file, X509_STORE* trusted) {

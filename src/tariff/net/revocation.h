@@ -3,8 +3,11 @@
 #include <openssl/types.h>
 
 #include <filesystem>
+#include <string>
+#include <vector>
 
-#include "absl/status/status.h"
+#include "absl/status/statusor.h"
+#include "tariff/disk/descriptor.h"
 
 namespace tariff {
 
@@ -15,6 +18,15 @@ namespace tariff {
 // Adds a list that names `certificate` to ca.crt in `folder`, signed with ca.key. That key's lists in PEM
 // become lines too.
 absl::Status Revoke(const std::filesystem::path& folder, const std::filesystem::path& certificate);
+
+// The serial number of a certificate in PEM, in hexadecimal. Empty if it cannot be read.
+std::string SerialOf(const std::string& certificate);
+// The line that would revoke the certificate of that number which ca.key has signed.
+absl::StatusOr<std::string> RevocationOf(const std::filesystem::path& folder, const std::string& serial);
+// The undamaged ones in the text of a ca.crt, each with its newline.
+std::vector<std::string> RevocationsIn(const std::string& text);
+// Writers of ca.crt hold this, or each would drop the others' revocations.
+absl::StatusOr<Descriptor> LockRevocations(const std::filesystem::path& folder);
 
 // Makes `trusted` refuse every certificate, an intermediate one too, that one of the lists in `file` names.
 // It has already loaded those in PEM. Lists add up and never lapse. They are believed for where they lie, as

@@ -245,8 +245,11 @@ class TcpStream final : public Stream {
     SetSocketOption(number, IPPROTO_TCP, TCP_KEEPIDLE, 30);
     SetSocketOption(number, IPPROTO_TCP, TCP_KEEPINTVL, 5);
     if (secure()) {
-      tls_ = std::make_unique<TlsSession>(
-          options_.tls, TlsSession::Options{dialled_ ? address_ : "", options_.protocol}, wire_);
+      tls_ = std::make_unique<TlsSession>(options_.tls,
+                                          TlsSession::Options{.dialled = dialled_ ? address_ : "",
+                                                              .protocol = options_.protocol,
+                                                              .any_peer = options_.any_peer},
+                                          wire_);
     }
     Await();
     if (!secure()) return Greet(loop_.Tick(), {});
@@ -309,9 +312,9 @@ class TcpStream final : public Stream {
     Send();  // also the alert that tells the peer why it failed
     if (!step.done.ok()) return End(std::string(step.done.status().message()));
     if (!*step.done) return;
-    const std::optional<Credential> peer = tls_->Peer();
+    const std::optional<Credential> peer = options_.any_peer ? Credential() : tls_->Peer();
     if (!peer) return End("bad certificate: it names no kind");
-    if (std::ranges::count(options_.peers, peer->kind) == 0) {
+    if (!options_.any_peer && std::ranges::count(options_.peers, peer->kind) == 0) {
       return End(
           absl::StrCat("bad certificate: kind ", std::string(KindName(peer->kind)), " is refused here"));
     }

@@ -27,6 +27,8 @@ struct StreamOptions {
   bool caller = false;
   // The end that dialled will dial again, and sends again what it must. So a stuck connection is given up.
   bool replaceable = false;
+  // The other end's certificate is not asked for or checked, so it counts as a client.
+  bool any_peer = false;
 };
 
 // A TCP connection, with mutual TLS or on loopback. Dropping it sends what the socket will take at once,

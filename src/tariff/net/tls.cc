@@ -38,6 +38,19 @@ absl::StatusOr<int64_t> CheckOwnChain(SSL_CTX* context) {
   return CheckChain(context, SSL_CTX_get0_certificate(context), intermediates);
 }
 
+absl::Status Unusable(const std::string& file, absl::string_view why) {
+  return absl::InvalidArgumentError(absl::StrCat(file, ": ", why));
+}
+
+absl::Status Trust(const std::string& authority_file, SSL_CTX* context) {
+  if (authority_file.empty()) return absl::OkStatus();
+  if (SSL_CTX_load_verify_file(context, authority_file.c_str()) != 1)
+    return Unusable(authority_file, TakeTlsError());
+  // The authority may itself be an intermediate one.
+  X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
+  return HeedRevocations(authority_file, SSL_CTX_get_cert_store(context));
+}
+
 bool CopyKey(SSL_CTX* from, SSL_CTX* to) {
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(from, &intermediates);
@@ -89,7 +102,7 @@ std::string TakeTlsError() {
 
 Tls::Tls(const std::filesystem::path& folder, std::string_view name, std::string_view authority)
     : name_(name),
-      authority_file_(folder / (std::string(authority) + ".crt")),
+      authority_file_(authority.empty() ? "" : folder / (std::string(authority) + ".crt")),
       certificate_file_(folder / (name_ + ".crt")),
       key_file_(folder / (name_ + ".key")) {}
 
@@ -104,32 +117,30 @@ absl::StatusOr<TlsPtr> Tls::Load(const std::filesystem::path& folder, std::strin
   return tls;
 }
 
+absl::StatusOr<TlsPtr> Tls::Anonymous(const std::filesystem::path& folder, std::string_view authority) {
+  TlsPtr tls(new Tls(folder, "", authority));
+  if (absl::Status status = tls->Read(); !status.ok()) return status;
+  return tls;
+}
+
 absl::Status Tls::Read(SSL_CTX* keep) {
-  const auto unusable = [](const std::string& file, absl::string_view why) {
-    return absl::InvalidArgumentError(absl::StrCat(file, ": ", why));
-  };
   std::string fingerprint = Fingerprint();
   Context context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   // A key with a passphrase must fail, not ask the terminal.
   SSL_CTX_set_default_passwd_cb(context.get(), [](char*, int, int, void*) { return -1; });
-  if (SSL_CTX_load_verify_file(context.get(), authority_file_.c_str()) != 1) {
-    return unusable(authority_file_, TakeTlsError());
-  }
-  // The authority may itself be an intermediate one.
-  X509_STORE_set_flags(SSL_CTX_get_cert_store(context.get()), X509_V_FLAG_PARTIAL_CHAIN);
-  if (absl::Status heeded = HeedRevocations(authority_file_, SSL_CTX_get_cert_store(context.get()));
-      !heeded.ok())
-    return heeded;
-  if (keep != nullptr) {
-    if (!CopyKey(keep, context.get())) return unusable(key_file_, TakeTlsError());
+  if (absl::Status trusted = Trust(authority_file_, context.get()); !trusted.ok()) return trusted;
+  if (name_.empty()) {
+    // It has no key.
+  } else if (keep != nullptr) {
+    if (!CopyKey(keep, context.get())) return Unusable(key_file_, TakeTlsError());
   } else if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file_.c_str()) != 1) {
-    return unusable(certificate_file_, TakeTlsError());
+    return Unusable(certificate_file_, TakeTlsError());
   } else if (SSL_CTX_use_PrivateKey_file(context.get(), key_file_.c_str(), SSL_FILETYPE_PEM) != 1 ||
              SSL_CTX_check_private_key(context.get()) != 1) {
-    return unusable(key_file_, TakeTlsError());
+    return Unusable(key_file_, TakeTlsError());
   }
-  const absl::StatusOr<int64_t> end = CheckOwnChain(context.get());
-  if (!end.ok()) return unusable(certificate_file_, end.status().message());
+  const absl::StatusOr<int64_t> end = name_.empty() ? INT64_MAX : CheckOwnChain(context.get());
+  if (!end.ok()) return Unusable(certificate_file_, end.status().message());
   if (check_) {
     const absl::Status fits =
         check_(CredentialOf(SSL_CTX_get0_certificate(context.get())).value_or(Credential()));
@@ -178,7 +189,7 @@ void Tls::RefreshAside(Time now) {
 void Tls::Look(Time now) {
   if (Fingerprint() != fingerprint_) {
     const absl::Status status = Read();
-    status.ok() ? Inform("took up the renewed " + certificate_file_)
+    status.ok() ? Inform("took up the renewed " + (name_.empty() ? authority_file_ : certificate_file_))
                 : WarnRarely(absl::StrCat("keeping the credentials in use: ", status.message()));
     // A key that waits for a restart must not hold up revocations.
     if (absl::IsFailedPrecondition(status)) Read(context().get()).IgnoreError();

@@ -35,6 +35,9 @@ class Tls : public std::enable_shared_from_this<Tls> {
   // may go on with the intermediate authorities.
   static absl::StatusOr<std::shared_ptr<Tls>> Load(const std::filesystem::path& folder, std::string_view name,
                                                    std::string_view authority = "ca");
+  // For a dialler that has no credential. Without an `authority` it can verify nobody either.
+  static absl::StatusOr<std::shared_ptr<Tls>> Anonymous(const std::filesystem::path& folder,
+                                                        std::string_view authority);
 
   // Takes up renewed files, and warns if the end is near. It looks at most once a second. Files that do not
   // fit together, as in the middle of a renewal, change nothing.

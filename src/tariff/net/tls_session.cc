@@ -66,7 +66,7 @@ void TlsSession::SetCallbacks(SSL_CTX* context) {
   SSL_CTX_set_alpn_select_cb(context, select, nullptr);
   SSL_CTX_sess_set_new_cb(context, [](SSL* ssl, SSL_SESSION* session) {
     const TlsSession& self = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
-    if (!self.options_.dialled.empty()) {
+    if (!self.options_.dialled.empty() && !self.options_.any_peer) {
       self.tls_->KeepTicket(self.options_.dialled, SSL_get_SSL_CTX(ssl),
                             {SSL_SESSION_dup(session), SSL_SESSION_free});
     }
@@ -85,6 +85,11 @@ TlsSession::TlsSession(TlsPtr tls, Options options, ByteQueue& wire)
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_, bio, bio);
   SSL_set_app_data(ssl_, this);
+  if (options_.any_peer) {
+    SSL_set_verify(ssl_, SSL_VERIFY_NONE, nullptr);
+    // Such a session must never be resumed as one that was verified.
+    SSL_set_num_tickets(ssl_, 0);
+  }
   if (options_.dialled.empty()) {
     if (IsForCallers(options_.protocol)) SSL_set_min_proto_version(ssl_, TLS1_2_VERSION);
     SSL_set_accept_state(ssl_);
@@ -121,6 +126,7 @@ absl::StatusOr<bool> TlsSession::Handshake() {
 }
 
 absl::Status TlsSession::CheckPeer() {
+  if (options_.any_peer) return absl::OkStatus();
   Tls::Context current = tls_->context();
   if (current == trust_ && time(nullptr) < peer_ends_at_) return absl::OkStatus();
   const absl::StatusOr<int64_t> end =

@@ -26,6 +26,8 @@ class TlsSession {
     // The application protocol that this end speaks, if it has a name.
     std::string protocol{};
     uint64_t records_per_key = kRecordsPerKey;
+    // As in StreamOptions.
+    bool any_peer = false;
   };
 
   // Appends records to `wire`, which outlives the session.

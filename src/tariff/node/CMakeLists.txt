@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(tomlplusplus REQUIRED)
-tariff_library(tariff_node tariff_net tariff_admin tariff_client tariff_host CLI11::CLI11 tomlplusplus::tomlplusplus)
+tariff_library(tariff_node tariff_net tariff_join tariff_admin tariff_client tariff_host CLI11::CLI11 tomlplusplus::tomlplusplus)
 add_subdirectory(daemons)
 add_subdirectory(gateway)
 add_subdirectory(host)
+add_subdirectory(server)

@@ -163,6 +163,26 @@ void AddProbesFlag(CLI::App& command, std::string& address) {
   AddAddress(command, "--probes", address, "Where to serve /live and /ready, to anyone");
 }
 
+CLI::Option* AddJoinFlags(CLI::App& command, join::JoinOptions& options) {
+  const std::string group = "In a fleet of `tariff server`";
+  CLI::Option* join = command.add_option("--join", options.server, "Any server of the fleet to join")
+                          ->type_name("HOST[:PORT]")
+                          ->group(group);
+  command
+      .add_option("--secret-file", options.secret_file,
+                  "A copy of that server's secret, or set TARIFF_SECRET; needed only at first")
+      ->type_name("FILE")
+      ->needs(join)
+      ->group(group);
+  command.add_flag("--replace", options.replace, "Take the place of one of this name whose folder is lost")
+      ->needs(join)
+      ->group(group);
+  command.add_option("--data", options.data, "Its folder; by default systemd's or the user's state folder")
+      ->type_name("DIR")
+      ->group(group);
+  return join;
+}
+
 void AddBatchFlag(CLI::App& command, NodeOptions& options) {
   command
       .add_option("--batch-us", options.batch_us,

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "tariff/join/options.h"
 #include "tariff/node/node.h"
 
 namespace tariff {
@@ -12,6 +13,9 @@ namespace tariff {
 // The --config file is TOML: its table `role` may set any of the command's flags, and the command line wins.
 void AddNodeFlags(CLI::App& command, const std::string& role, NodeOptions& options);
 void AddProbesFlag(CLI::App& command, std::string& address);
+
+// Adds --secret-file, --replace and --data, and returns --join.
+CLI::Option* AddJoinFlags(CLI::App& command, join::JoinOptions& options);
 
 // For routers, and for nodes that serve callers.
 void AddBatchFlag(CLI::App& command, NodeOptions& options);

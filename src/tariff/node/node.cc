@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <list>
 
 #include "tariff/net/errands.h"
 #include "tariff/net/frame_link.h"
@@ -43,6 +44,8 @@ Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
     : tls_(std::move(tls)),
       seed_(SeedOrRandom(options.seed)),
       batch_us_(options.batch_us),
+      stop_(options.stop),
+      on_ready_(options.on_ready),
       dialling_{.tls = tls_, .peers = DialledBy(kind), .bind = options.bind},
       network_(loop_, FrameDialler(dialling_), tls_ ? std::make_unique<TlsNotary>(tls_) : nullptr),
       http_(loop_) {
@@ -67,15 +70,20 @@ Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
   });
 }
 
-absl::StatusOr<std::unique_ptr<Node>> Node::Make(const NodeOptions& options, Kind kind) {
+void SetUpProcess(const std::string& log_level) {
   HeedSignalsAsInit();
-  SetUpLog(options.log_level);
+  SetUpLog(log_level);
   RaiseFileLimit();
   ReserveErrandThreads();
   // A closed pipe, a rotated log or a file at its size limit must not end the node.
   for (const int signal : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(signal, SIG_IGN);
+}
+
+absl::StatusOr<std::unique_ptr<Node>> Node::Make(const NodeOptions& options, Kind kind) {
+  const bool alone = !options.stop.stop_possible();
+  if (alone) SetUpProcess(options.log_level);
   if (absl::Status status = CheckSource(options.bind); !status.ok()) return status;
-  StaggerStart();
+  if (alone) StaggerStart();
   const bool plaintext = kind == Kind::kClient && options.certs.empty();
   absl::StatusOr<TlsPtr> tls = plaintext ? TlsPtr() : Tls::Load(options.certs, KindName(kind));
   if (!tls.ok()) return tls.status();
@@ -114,7 +122,7 @@ absl::Status Node::Listen(const std::string& address, std::vector<Kind> peers) {
 void Node::Run(Role& role) {
   Timer await_serving(loop_, [&](Time now) {
     if (!role.Serving()) return await_serving.Set(now + kWatchPeriod);
-    Print("ready");
+    on_ready_ ? on_ready_() : Print("ready");
   });
   Time give_up_at = kNever;
   Timer await_drained(loop_, [&](Time now) {
@@ -138,8 +146,11 @@ void Node::Run(Role& role) {
     refresh.Set(now + kRefreshPeriod);
   });
   refresh.Set(Now());
-  const SignalWatch terminate(loop_, SIGTERM, drain);
-  const SignalWatch interrupt(loop_, SIGINT, drain);
+  const std::stop_callback told_to_stop(stop_, [&] { loop_.Post(drain); });
+  std::list<SignalWatch> signals;
+  for (const int signal : {SIGTERM, SIGINT}) {
+    if (!stop_.stop_possible()) signals.emplace_back(loop_, signal, drain);
+  }
   network_.Attach(role);
   await_serving.Set(Now());
   running_ = &role;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 
 #include "absl/status/statusor.h"
@@ -34,7 +35,14 @@ struct NodeOptions {
   // Who may use its plaintext ports, besides root and its own user. Each is a name or a number.
   std::vector<std::string> local_users = {};
   std::string local_group = {};
+  // For one of several nodes in a process, whose owner has called SetUpProcess: these take the place of the
+  // signal to drain, and of printing `ready`.
+  std::stop_token stop = {};
+  std::function<void()> on_ready = {};
 };
+
+// Readies the log, the limits and the signals.
+void SetUpProcess(const std::string& log_level);
 
 // A process that runs one role: its loop, links, metrics and signals.
 class Node {
@@ -80,6 +88,8 @@ class Node {
   LocalUsers local_users_;
   uint64_t seed_;
   const std::optional<int64_t> batch_us_;
+  const std::stop_token stop_;
+  const std::function<void()> on_ready_;
   const StreamOptions dialling_;
   Switchboard network_;
   HttpServer http_;

@@ -3,12 +3,11 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <cstdlib>
-
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_split.h"
 #include "tariff/disk/files.h"
+#include "tariff/disk/state_folder.h"
 #include "tariff/store/checksum.h"
 #include "tariff/store/schema.h"
 #include "tariff/store/seal.h"
@@ -17,19 +16,6 @@ namespace tariff::store {
 namespace {
 
 namespace fs = std::filesystem;
-
-fs::path Variable(const char* name) {
-  const char* value = secure_getenv(name);
-  return value != nullptr ? value : "";
-}
-
-// Empty if the environment names none.
-fs::path DefaultFolder() {
-  if (fs::path own = Variable("STATE_DIRECTORY"); !own.empty()) return own;
-  if (const fs::path state = Variable("XDG_STATE_HOME"); !state.empty()) return state / "tariff";
-  const fs::path home = Variable("HOME");
-  return home.empty() ? home : home / ".local/state/tariff";
-}
 
 // The file may also hold comments and revocations, and has two authorities while one replaces the other.
 std::vector<std::string> Authorities(const fs::path& file) {
@@ -47,7 +33,7 @@ std::vector<std::string> Authorities(const fs::path& file) {
 absl::StatusOr<LastVersion> LastVersion::Open(const fs::path& folder, const std::string& coordinator,
                                               const StoreAccess& store) {
   LastVersion disk;
-  disk.folder_ = folder.empty() ? DefaultFolder() : folder;
+  disk.folder_ = folder.empty() ? StateFolder() : folder;
   disk.coordinator_ = coordinator;
   disk.store_ = store;
   if (disk.folder_.empty()) return absl::InvalidArgumentError("HOME is not set; give --data a folder");

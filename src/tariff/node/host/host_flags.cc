@@ -62,6 +62,12 @@ void AddHostFlags(CLI::App& command, HostOptions& options) {
   command.add_option("--ledger-mb", options.ledger_mb, "The most that the ledger keeps")
       ->check(CLI::Range(1, 1 << 20))
       ->capture_default_str();
+  CLI::Option* join = AddJoinFlags(command, options.join);
+  join->excludes("--certs", "--region", "--coordinators", "--matchers", "--number")
+      ->each([&command](const std::string&) {
+        for (const char* flag : {"--certs", "--region", "--class"}) command.get_option(flag)->required(false);
+      });
+  command.get_option("--data")->needs(join);
 }
 
 int HostMain(int argc, char** argv, const std::shared_ptr<Ranker>& ranker) {

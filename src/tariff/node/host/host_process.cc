@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/join/joined_host.h"
 #include "tariff/mesh/host_credential.h"
 #include "tariff/net/signal_watch.h"
 #include "tariff/node/host/guarded_host.h"
@@ -54,7 +55,32 @@ absl::Status CheckCredential(const wire::Hello& identity, const Credential& own)
 
 }  // namespace
 
+absl::StatusOr<HostProcess> HostProcess::Join(HostOptions options) {
+  SetUpProcess(options.node.log_level);
+  HostConfig& host = options.host;
+  if (host.name.empty()) host.name = DefaultHostName();
+  join::Machine machine;
+  machine.set_name(host.name);
+  machine.set_hardware(host.hardware);
+  auto joined = join::JoinedHost::Open(std::exchange(options.join, {}), machine);
+  if (!joined.ok()) return joined.status();
+  const join::MachineFolder& folder = (*joined)->folder();
+  const join::Registry registry = folder.registry();
+  options.node.certs = folder.certs();
+  host.any_number = true;
+  host.region = registry.region();
+  host.hardware = folder.identity().machine().hardware();
+  host.coordinators = join::AddressesOf(join::Voters(registry), join::Port::kCoordinator);
+  host.matchers = join::AddressesOf(join::Servers(registry), join::Port::kMatcher);
+  absl::StatusOr<HostProcess> process = Make(options);
+  if (!process.ok()) return process;
+  process->joined_ = *std::move(joined);
+  process->joined_->Follow(process->node_->loop());
+  return process;
+}
+
 absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
+  if (!options.join.server.empty()) return Join(options);
   if (options.lanes < 1 || options.lanes > kMaxLanes) {
     return absl::InvalidArgumentError("a host has from 1 to " + std::to_string(kMaxLanes) + " lanes");
   }
@@ -89,6 +115,8 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
   }
   return process;
 }
+
+absl::Status HostProcess::outcome() const { return joined_ ? joined_->outcome() : absl::OkStatus(); }
 
 absl::Status HostProcess::Run(Ranker& ranker, RealLanes& lanes, bool foreign) {
   const auto host = std::make_shared<GuardedHost>(
@@ -136,7 +164,7 @@ absl::Status HostProcess::Run(Ranker& ranker, RealLanes& lanes, bool foreign) {
   check_hang.Set(Now());
   node_->Run(*host);
   host->Close();
-  if (!gave_up || told_to_stop()) return absl::OkStatus();
+  if (!gave_up || told_to_stop()) return outcome();
   return absl::AbortedError("a call of the ranker hangs, and only a restart frees its lane");
 }
 

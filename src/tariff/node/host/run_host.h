@@ -8,6 +8,7 @@
 #include "absl/status/status.h"
 #include "tariff/host/host.h"
 #include "tariff/host/ranker.h"
+#include "tariff/join/options.h"
 #include "tariff/node/node.h"
 
 // The host library: all that a program needs to serve its own ranker in a fleet.
@@ -30,6 +31,8 @@ struct HostOptions {
   // A folder for the host's ledger; none is kept if empty.
   std::filesystem::path ledger;
   uint32_t ledger_mb = 64;
+  // With a server to join, the fleet supplies the credentials, the region and the addresses.
+  join::JoinOptions join = {};
 };
 
 // Serves with a thread for each lane, until SIGTERM or SIGINT has drained the host. If a thread hangs for

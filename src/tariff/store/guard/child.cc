@@ -90,7 +90,7 @@ absl::StatusOr<std::unique_ptr<Child>> Child::Start(std::vector<std::string> com
     auto child = std::make_unique<Child>(pid, command[0], relay.get_future());
     try {
       std::thread(std::move(relay), std::move(reading),
-                  noise == kQuiet ? spdlog::level::debug : spdlog::level::warn)
+                  noise == kHeard ? spdlog::level::warn : spdlog::level::debug)
           .detach();
     } catch (const std::system_error& refused) {
       return absl::ErrnoToStatus(refused.code().value(), "cannot start a thread for " + command[0]);
@@ -102,13 +102,14 @@ absl::StatusOr<std::unique_ptr<Child>> Child::Start(std::vector<std::string> com
   prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
   if (getppid() != parent || chdir(folder.c_str()) != 0) _exit(1);
   dup2(writing.get(), STDOUT_FILENO);
-  dup2(writing.get(), STDERR_FILENO);
+  if (noise != kOurOwn) dup2(writing.get(), STDERR_FILENO);
   dup2(lock, kLockDescriptor);
   fcntl(kLockDescriptor, F_SETFD, 0);
   const int highest = shared.empty() ? kLockDescriptor : std::ranges::max(shared);
   for (int other = kLockDescriptor + 1; other <= highest; ++other)
     fcntl(other, F_SETFD, std::ranges::count(shared, other) == 0 ? FD_CLOEXEC : 0);
   closefrom(highest + 1);
+  if (noise == kOurOwn) execv("/proc/self/exe", arguments.data());
   execvpe(arguments[0], arguments.data(), const_cast<char**>(environment.data()));
   _exit(kNotFound);
 }

@@ -17,7 +17,8 @@ namespace tariff::store {
 class Child {
  public:
   // How its output is logged. A tool reports its progress there, so that is only for debugging.
-  enum Noise { kHeard, kQuiet };
+  // Another process of our own program keeps our environment and writes to our log itself.
+  enum Noise { kHeard, kQuiet, kOurOwn };
 
   static constexpr int kLockDescriptor = 3;
 

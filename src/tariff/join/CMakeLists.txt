@@ -1,0 +1,1 @@
+tariff_library(tariff_join tariff_net tariff_disk)

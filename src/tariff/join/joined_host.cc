@@ -1,0 +1,93 @@
+#include "tariff/join/joined_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include <chrono>
+#include <vector>
+
+#include "tariff/disk/state_folder.h"
+#include "tariff/net/errands.h"
+#include "tariff/net/log.h"
+
+namespace tariff::join {
+namespace {
+
+constexpr Duration kPeriod = std::chrono::seconds(3);
+// A dead server delays a host's start by this much.
+constexpr Duration kTimeoutAtStart = std::chrono::seconds(1);
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<JoinedHost>> JoinedHost::Open(const JoinOptions& options,
+                                                             const Machine& host) {
+  const absl::StatusOr<std::string> server = ServerAddress(options.server);
+  if (!server.ok()) return server.status();
+  auto folder = MachineFolder::Open(options.data.empty() ? StateFolder("host-" + host.name()) : options.data);
+  if (!folder.ok()) return folder.status();
+  const bool joined = (*folder)->identity().joined();
+  absl::Status own = joined ? (*folder)->CheckIs(host) : Enrol(**folder, host, options);
+  if (own.ok()) own = CheckSameFleet(**folder, options);
+  if (!own.ok()) return own;
+  const absl::StatusOr<TlsPtr> trust = Tls::Anonymous((*folder)->certs(), "ca");
+  if (!trust.ok()) return trust.status();
+  std::unique_ptr<JoinedHost> made(new JoinedHost);
+  made->folder_ = *std::move(folder);
+  made->trust_ = *trust;
+  made->registry_ = made->folder_->registry();
+  if (absl::Status current = joined ? made->CatchUp(*server) : absl::OkStatus(); !current.ok())
+    return current;
+  return made;
+}
+
+Request JoinedHost::Question() const {
+  Request request;
+  request.set_password(folder_->identity().password());
+  request.mutable_sync()->set_digest(DigestOf(registry_));
+  return request;
+}
+
+absl::Status JoinedHost::CatchUp(const std::string& first) {
+  std::vector<std::string> servers = AddressesOf(Servers(registry_), Port::kJoin);
+  std::erase(servers, first);
+  servers.insert(servers.begin(), first);
+  for (const std::string& server : servers) {
+    const absl::StatusOr<Answer> answer = CallAndWait(server, trust_, Question(), kTimeoutAtStart);
+    if (absl::IsPermissionDenied(answer.status())) return answer.status();
+    if (answer.ok()) {
+      absl::Status merged = folder_->Merge(answer->registry());
+      registry_ = folder_->registry();
+      return merged;
+    }
+    spdlog::warn("{}", IsOfAnotherFleet(answer.status()) ? server + " is a server of another fleet"
+                                                         : std::string(answer.status().message()));
+  }
+  return absl::OkStatus();
+}
+
+void JoinedHost::Follow(Loop& loop) {
+  timer_ = std::make_unique<Timer>(loop, [this, &loop](Time now) {
+    timer_->Set(now + kPeriod);
+    AskNext(loop);
+  });
+  timer_->Set(Now() + kPeriod);
+}
+
+void JoinedHost::AskNext(Loop& loop) {
+  const std::vector<Machine> servers = Servers(registry_);
+  if (servers.empty()) return;
+  const std::string& server = servers[++turn_ % servers.size()].address();
+  call_ = Call(loop, server, trust_, Question(), kPeriod, [this, &loop](absl::StatusOr<Answer> answer) {
+    if (absl::IsPermissionDenied(answer.status())) {
+      outcome_ = answer.status();
+      return loop.Stop();
+    }
+    if (!answer.ok()) return;
+    registry_ = Merged(registry_, answer->registry());
+    RunErrand([folder = folder_, registry = registry_] {
+      if (const absl::Status kept = folder->Merge(registry); !kept.ok())
+        WarnRarely(std::string(kept.message()));
+    });
+  });
+}
+
+}  // namespace tariff::join

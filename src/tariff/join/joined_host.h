@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "absl/status/statusor.h"
+#include "tariff/join/call.h"
+#include "tariff/join/enrol.h"
+
+namespace tariff::join {
+
+// A host that has its credentials and addresses from a fleet of servers.
+class JoinedHost {
+ public:
+  // Joins, unless the folder has. Then it asks for news, but needs no answer. The class of `host` may be
+  // empty.
+  static absl::StatusOr<std::unique_ptr<JoinedHost>> Open(const JoinOptions& options, const Machine& host);
+
+  const MachineFolder& folder() const { return *folder_; }
+
+  // Keeps the folder up to date, and stops the loop if the host is revoked. The loop outlives this object.
+  void Follow(Loop& loop);
+  // OK unless it was revoked.
+  const absl::Status& outcome() const { return outcome_; }
+
+ private:
+  JoinedHost() = default;
+  Request Question() const;
+  absl::Status CatchUp(const std::string& first);
+  void AskNext(Loop& loop);
+
+  std::shared_ptr<MachineFolder> folder_;
+  TlsPtr trust_;
+  // What the folder holds or is about to, so that the loop never waits for the disk.
+  Registry registry_;
+  size_t turn_ = 0;
+  std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Exchange> call_;
+  absl::Status outcome_;
+};
+
+}  // namespace tariff::join

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "tariff/disk/descriptor.h"
+#include "tariff/join/registry.h"
+
+namespace tariff::join {
+
+using wire::joining::Identity;
+
+// The certificate whose hash a secret holds. ca.crt is this and the revocations.
+inline constexpr const char* kAuthorityFile = "authority.crt";
+
+// What a machine keeps of its fleet. Each write is durable when it returns. Any thread may use it, but only
+// one the identity. The folder is its user's alone, and holds:
+// - `identity`, which is written first, and again once the rest is there;
+// - `registry`, this machine's copy;
+// - `certs`, its credentials;
+// - `lock`, held by the process that runs from it.
+class MachineFolder {
+ public:
+  // Makes the folder if need be. It refuses one that holds anything else, or is in use.
+  static absl::StatusOr<std::shared_ptr<MachineFolder>> Open(const std::filesystem::path& path);
+  // For commands that only read, beside the process that runs.
+  static absl::StatusOr<std::shared_ptr<const MachineFolder>> Inspect(const std::filesystem::path& path);
+
+  const std::filesystem::path& path() const { return path_; }
+  std::filesystem::path certs() const { return path_ / "certs"; }
+  int lock() const { return lock_.get(); }
+
+  const Identity& identity() const { return identity_; }
+  absl::Status Save(const Identity& identity);
+  // Gives a machine that has not joined its password, and no credentials.
+  absl::Status Begin(const Machine& machine);
+  // Fails unless the folder is that machine's, as far as `wanted` says, and the machine is not revoked.
+  absl::Status CheckIs(const Machine& wanted) const;
+
+  Registry registry() const;
+  // Adds this to the registry, with any revocation that `tariff certs` has put in ca.crt. Then it brings
+  // ca.crt up to date.
+  absl::Status Merge(const Registry& more);
+
+ private:
+  explicit MachineFolder(const std::filesystem::path& path);
+  absl::Status Load();
+
+  const std::filesystem::path path_;
+  Descriptor lock_;
+  Identity identity_;
+  mutable std::mutex mutex_;
+  Registry registry_;
+};
+
+// Writes a file that only its user can read, unless it already holds that.
+absl::Status KeepPrivate(const std::filesystem::path& file, const std::string& text);
+
+}  // namespace tariff::join

@@ -1,0 +1,118 @@
+#include "tariff/join/registry.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "absl/strings/str_cat.h"
+#include "tariff/join/secret.h"
+#include "tariff/net/address.h"
+
+namespace tariff::join {
+namespace {
+
+using Texts = google::protobuf::RepeatedPtrField<std::string>;
+
+void Unite(const Texts& more, Texts& into) {
+  std::set<std::string> all(into.begin(), into.end());
+  all.insert(more.begin(), more.end());
+  into.Assign(all.begin(), all.end());
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> ServerAddress(const std::string& text) {
+  const bool bare = IsIpAddress(text) || text.find(':') == std::string::npos;
+  const absl::StatusOr<HostPort> address = ParseAddress(bare ? FormatAddress({text, kDefaultPort}) : text);
+  if (!address.ok()) return address.status();
+  constexpr int kHighest = UINT16_MAX - static_cast<int>(Port::kHttp);
+  if (address->port == 0 || address->port > kHighest)
+    return absl::InvalidArgumentError(absl::StrCat(text, ": a server's port is from 1 to ", kHighest));
+  return FormatAddress(*address);
+}
+
+std::string AddressOf(const std::string& server, Port port) {
+  HostPort address = ParseAddress(server).value_or(HostPort());
+  address.port += static_cast<int>(port);
+  return FormatAddress(address);
+}
+
+std::string WordFor(Machine::Kind kind) { return kind == Machine::SERVER ? "server" : "host"; }
+
+std::string Describe(const Machine& machine) {
+  return absl::StrCat("the ", WordFor(machine.kind()), " ", machine.name(),
+                      machine.address().empty() ? "" : " at ", machine.address());
+}
+
+Registry Merged(const Registry& a, const Registry& b) {
+  Registry all;
+  std::map<std::string, Machine> machines;
+  for (const Registry* part : {&a, &b}) {
+    for (const Machine& machine : part->machines()) {
+      Machine& kept = machines.try_emplace(machine.id(), machine).first->second;
+      kept.set_votes(kept.votes() || machine.votes());
+      kept.set_revoked(kept.revoked() || machine.revoked());
+      Unite(machine.serials(), *kept.mutable_serials());
+    }
+    Unite(part->revocations(), *all.mutable_revocations());
+  }
+  for (auto& [id, machine] : machines) *all.add_machines() = std::move(machine);
+  all.set_region(std::max(a.region(), b.region()));
+  all.set_host_secret(std::max(a.host_secret(), b.host_secret()));
+  all.set_server_secret(std::max(a.server_secret(), b.server_secret()));
+  return all;
+}
+
+std::string DigestOf(const Registry& registry) { return Sha256(registry.SerializeAsString()); }
+
+Registry PartFor(const Registry& registry, const std::string& host_id) {
+  Registry part;
+  part.set_region(registry.region());
+  *part.mutable_revocations() = registry.revocations();
+  for (const Machine& machine : registry.machines()) {
+    if (machine.kind() == Machine::SERVER || machine.id() == host_id)
+      (*part.add_machines() = machine).clear_serials();
+  }
+  return part;
+}
+
+const Machine* FindById(const Registry& registry, const std::string& id) {
+  const auto found = std::ranges::find(registry.machines(), id, &Machine::id);
+  return found == registry.machines().end() ? nullptr : &*found;
+}
+
+const Machine* FindByName(const Registry& registry, Machine::Kind kind, const std::string& name) {
+  const auto found = std::ranges::find_if(registry.machines(), [&](const Machine& machine) {
+    return !machine.revoked() && machine.kind() == kind && machine.name() == name;
+  });
+  return found == registry.machines().end() ? nullptr : &*found;
+}
+
+std::vector<Machine> Servers(const Registry& registry) {
+  std::vector<Machine> servers;
+  for (const Machine& machine : registry.machines()) {
+    if (machine.kind() == Machine::SERVER && !machine.revoked()) servers.push_back(machine);
+  }
+  std::ranges::sort(servers, {}, &Machine::address);
+  return servers;
+}
+
+std::vector<Machine> Voters(const Registry& registry) {
+  std::vector<Machine> voters = Servers(registry);
+  std::erase_if(voters, [](const Machine& server) { return !server.votes(); });
+  return voters;
+}
+
+std::vector<std::string> AddressesOf(const std::vector<Machine>& servers, Port port) {
+  std::vector<std::string> addresses;
+  addresses.reserve(servers.size());
+  for (const Machine& server : servers) addresses.push_back(AddressOf(server.address(), port));
+  return addresses;
+}
+
+absl::Status Revoked(const Machine& machine) {
+  return absl::PermissionDeniedError(Describe(machine) +
+                                     " has been revoked or replaced; to join again, give it an empty folder");
+}
+
+}  // namespace tariff::join

@@ -1,0 +1,1 @@
+tariff_library(tariff_server tariff_daemons tariff_join tariff_store_guard)

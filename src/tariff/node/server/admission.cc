@@ -1,0 +1,134 @@
+#include "tariff/node/server/admission.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
+#include "tariff/net/address.h"
+#include "tariff/policy/validate.h"
+
+namespace tariff::server {
+namespace {
+
+using join::Describe;
+
+// Each repeated request adds some.
+constexpr int kMostSerials = 32;
+
+Machine& EntryOf(const std::string& id, Registry& registry) {
+  return *std::ranges::find(*registry.mutable_machines(), id, &Machine::id);
+}
+
+absl::Status CheckForm(const Machine& machine) {
+  // A host's name that began with a digit would be taken for a number, and `any` for every host.
+  const bool is_host = machine.kind() == Machine::HOST;
+  if (!IsName(machine.name()) ||
+      (is_host && (!absl::ascii_isalpha(machine.name().front()) || machine.name() == "any"))) {
+    return absl::InvalidArgumentError("give it a --name that starts with a letter, and is not `any`");
+  }
+  const bool whole = is_host ? machine.address().empty() && IsName(machine.hardware())
+                             : machine.kind() == Machine::SERVER && machine.hardware().empty() &&
+                                   join::ServerAddress(machine.address()).value_or("?") == machine.address();
+  return whole ? absl::OkStatus() : absl::InvalidArgumentError("the request is malformed");
+}
+
+absl::Status CheckAddress(const Machine& server, const Machine* replaced, const Registry& registry) {
+  if (replaced != nullptr && replaced->address() == server.address()) return absl::OkStatus();
+  if (replaced != nullptr) {
+    return absl::FailedPreconditionError(
+        "to replace " + Describe(*replaced) +
+        " takes its address; or revoke it with `tariff machines revoke`, and then join");
+  }
+  for (const Machine& other : join::Servers(registry)) {
+    if (other.address() == server.address()) {
+      return absl::FailedPreconditionError(
+          Describe(other) + " has that address. If its folder is lost, give its --name and --replace");
+    }
+    if (IsLoopback(other.address()) != IsLoopback(server.address())) {
+      return absl::InvalidArgumentError(
+          absl::StrCat(server.address(), " and ", Describe(other),
+                       " could not reach each other, since one is on loopback"));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status FitToPolicy(const wire::Policy& policy, Machine& host) {
+  std::vector<std::string> classes;
+  for (const auto& hardware : policy.classes()) classes.push_back(hardware.name());
+  if (host.hardware().empty() && classes.size() == 1) host.set_hardware(classes.front());
+  if (std::ranges::count(classes, host.hardware()) > 0) return absl::OkStatus();
+  return absl::InvalidArgumentError("--class must be one of the policy's: " + absl::StrJoin(classes, ", "));
+}
+
+absl::StatusOr<Machine*> Admit(const Machine& machine, bool replace, Registry& registry) {
+  if (const Machine* known = join::FindById(registry, machine.id())) {
+    if (known->revoked()) return join::Revoked(*known);
+    if (known->serials_size() < kMostSerials) return &EntryOf(machine.id(), registry);
+    return absl::ResourceExhaustedError("it has asked too often; join from an empty folder with --replace");
+  }
+  if (registry.machines_size() >= kMostMachines) {
+    return absl::ResourceExhaustedError(
+        absl::StrCat("a fleet of servers admits ", kMostMachines, " machines in its life, and this one has"));
+  }
+  if (absl::Status formed = CheckForm(machine); !formed.ok()) return formed;
+  const Machine* holder = join::FindByName(registry, machine.kind(), machine.name());
+  if (holder != nullptr && !replace) {
+    return absl::FailedPreconditionError(
+        Describe(*holder) +
+        " has already joined. Start that one from its folder, or give this one another --name. If the folder "
+        "is lost, add --replace");
+  }
+  if (machine.kind() == Machine::SERVER) {
+    if (absl::Status fits = CheckAddress(machine, holder, registry); !fits.ok()) return fits;
+  }
+  Machine entry = machine;
+  entry.set_votes(holder != nullptr && holder->votes());
+  if (entry.votes() && join::Voters(registry).size() == 1) {
+    return absl::FailedPreconditionError(Describe(*holder) +
+                                         " had the only copy of the store; restore its folder");
+  }
+  entry.DiscardUnknownFields();
+  entry.clear_revoked();
+  entry.clear_serials();
+  if (holder != nullptr) EntryOf(holder->id(), registry).set_revoked(true);
+  return &(*registry.add_machines() = std::move(entry));
+}
+
+absl::Status Revoke(const wire::joining::Request::Revoke& request, Registry& registry) {
+  const Machine* machine = join::FindByName(registry, request.kind(), request.name());
+  if (machine == nullptr) {
+    const bool done = std::ranges::any_of(registry.machines(), [&](const Machine& one) {
+      return one.kind() == request.kind() && one.name() == request.name();
+    });
+    return done ? absl::OkStatus()
+                : absl::NotFoundError(absl::StrCat("no ", join::WordFor(request.kind()), " is named ",
+                                                   request.name(), "; see `tariff machines list`"));
+  }
+  if (machine->votes() && join::Voters(registry).size() < kVoters) {
+    return absl::FailedPreconditionError("the fleet cannot spare the vote of " + Describe(*machine) +
+                                         "; first join servers until three vote");
+  }
+  EntryOf(machine->id(), registry).set_revoked(true);
+  if (request.keep_secrets()) return absl::OkStatus();
+  registry.set_host_secret(registry.host_secret() + 1);
+  if (request.kind() == Machine::SERVER) registry.set_server_secret(registry.server_secret() + 1);
+  return absl::OkStatus();
+}
+
+bool GiveVotes(const std::set<std::string>& running, Registry& registry) {
+  const size_t voters = join::Voters(registry).size();
+  std::vector<Machine> spares = join::Servers(registry);
+  std::erase_if(spares,
+                [&](const Machine& server) { return server.votes() || !running.contains(server.id()); });
+  if (voters >= kVoters || voters + spares.size() < kVoters) return false;
+  spares.resize(kVoters - voters);
+  for (const Machine& spare : spares) EntryOf(spare.id(), registry).set_votes(true);
+  return true;
+}
+
+}  // namespace tariff::server

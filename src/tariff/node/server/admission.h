@@ -1,0 +1,35 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "tariff/join/registry.h"
+#include "tariff/wire/policy.pb.h"
+
+// The rules by which the registry changes. Each may be applied again to its own result.
+//
+// One server votes, or three. Two would stop at the loss of either, so they occur only after one of three is
+// revoked, and until another has joined.
+namespace tariff::server {
+
+using join::Machine;
+using join::Registry;
+
+inline constexpr size_t kVoters = 3;
+// Revoked ones count. With its revocation a host takes about 500 bytes, and the store takes a value of 1 MiB.
+inline constexpr int kMostMachines = 2000;
+
+// Fills in the class of a host that names none, if the policy has only one.
+absl::Status FitToPolicy(const wire::Policy& policy, Machine& host);
+
+// Returns the machine's entry. With `replace`, it revokes one of the same name, and takes its vote.
+absl::StatusOr<Machine*> Admit(const Machine& machine, bool replace, Registry& registry);
+
+// Also replaces the secrets that the machine may know.
+absl::Status Revoke(const wire::joining::Request::Revoke& request, Registry& registry);
+
+// Gives votes to enough of the servers with these ids to make three, or else to none. Says which it did.
+bool GiveVotes(const std::set<std::string>& running, Registry& registry);
+
+}  // namespace tariff::server

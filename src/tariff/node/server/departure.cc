@@ -1,0 +1,43 @@
+#include "tariff/node/server/departure.h"
+
+#include <algorithm>
+#include <set>
+#include <string>
+
+namespace tariff::server {
+namespace {
+
+std::vector<std::string> Members(const join::Registry& registry) {
+  return join::AddressesOf(join::Voters(registry), join::Port::kStore);
+}
+
+std::set<std::string> Departed(const join::Registry& registry) {
+  std::set<std::string> departed;
+  for (const join::Machine& machine : registry.machines()) {
+    if (machine.votes()) departed.insert(join::AddressOf(machine.address(), join::Port::kStore));
+  }
+  for (const std::string& member : Members(registry)) departed.erase(member);
+  return departed;
+}
+
+}  // namespace
+
+bool MayHaveDeparted(const join::Registry& registry) { return !Departed(registry).empty(); }
+
+bool MayGoOnWithoutRevoked(const std::vector<store::MemberStatus>& voters, const join::Registry& registry) {
+  const std::vector<std::string> members = Members(registry);
+  std::set<std::string> lacking;
+  for (const auto& [address, report] : voters) {
+    if (!report.ok() || report->phase() != store::Report::WAITING || !report->has_position() ||
+        report->damage() != store::Report::INTACT ||
+        !std::ranges::is_permutation(report->members(), members)) {
+      return false;
+    }
+    lacking.insert(report->former_members().begin(), report->former_members().end());
+  }
+  for (const std::string& member : members) lacking.erase(member);
+  return voters.size() == members.size() && members.size() > 1 && lacking.size() == 1 &&
+         Departed(registry).contains(*lacking.begin());
+}
+
+}  // namespace tariff::server

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "tariff/join/machine_folder.h"
+#include "tariff/node/server/options.h"
+#include "tariff/store/guard/child.h"
+
+namespace tariff::server {
+
+// One node of a process that has several. Dropping it drains the node.
+class NodeThread {
+ public:
+  // `on_failure` is called on that thread, if `run` ends untold.
+  NodeThread(NodeOptions options, Credential::Kind kind, std::function<absl::Status(Node&)> run,
+             std::function<void(absl::Status)> on_failure);
+
+  bool ready() const { return ready_; }
+
+ private:
+  std::atomic<bool> ready_ = false;
+  std::jthread thread_;
+};
+
+// The roles that one server runs, for one thread to look after. Dropping it drains them, callers' side first.
+class ServerRoles {
+ public:
+  ServerRoles(join::MachineFolder& folder, ServerOptions options,
+              std::function<void(absl::Status)> on_failure);
+  ~ServerRoles();
+
+  // Starts what this server should run and does not, and restarts what has an old list of voters. It may
+  // block for a few seconds.
+  void Follow(const join::Registry& registry);
+
+  bool ready() const;
+
+ private:
+  using Addresses = std::vector<std::string>;
+
+  std::string Own(join::Port port) const;
+  NodeOptions NodeFor(int pages_after) const;
+  void StartRouters(const std::string& region);
+  void FollowWithStore(const join::Registry& registry);
+  void FollowWithCoordinator(const join::Registry& registry);
+  void StartCoordinator(const join::Registry& registry);
+  void LookAtStore(const join::Registry& registry);
+
+  join::MachineFolder& folder_;
+  const ServerOptions options_;
+  const std::function<void(absl::Status)> on_failure_;
+
+  // Routers' threads read this list.
+  std::mutex mutex_;
+  Addresses coordinators_;
+
+  // The store's member runs in a process of its own, since it changes its working directory and forks.
+  std::unique_ptr<store::Child> store_;
+  Addresses members_;
+  Time start_store_at_ = kLongAgo;
+  // Since when it has had a quorum of `members_`.
+  Time store_up_at_ = kNever;
+  const std::shared_ptr<std::atomic<bool>> recovering_ = std::make_shared<std::atomic<bool>>();
+
+  Addresses peers_;
+  std::unique_ptr<NodeThread> coordinator_;
+  std::unique_ptr<NodeThread> matcher_;
+  std::unique_ptr<NodeThread> gateway_;
+};
+
+inline constexpr const char* kFirstPolicyFile = "first-policy.toml";
+
+}  // namespace tariff::server

@@ -1,0 +1,114 @@
+#include "tariff/node/server/stored_registry.h"
+
+#include <algorithm>
+#include <chrono>
+#include <vector>
+
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
+#include "tariff/join/secret.h"
+#include "tariff/store/schema.h"
+
+namespace tariff::server {
+namespace {
+
+using join::Registry;
+namespace etcd = store::etcd;
+
+// Its value is the registry, after the SHA-256 of that.
+constexpr const char* kKey = "tariff/1/machines";
+constexpr Duration kSilence = std::chrono::milliseconds(1500);
+constexpr Duration kSilenceOfSync = std::chrono::milliseconds(500);
+// Other servers' changes may come first this often.
+constexpr int kMostTurns = 20;
+
+// A damaged one counts as empty, and is written again.
+Registry RegistryIn(const etcd::RangeResponse& read) {
+  Registry registry;
+  const std::string value = read.kvs().empty() ? "" : read.kvs(0).value();
+  const std::string bytes = value.substr(std::min(value.size(), join::Sha256("").size()));
+  if (!value.starts_with(join::Sha256(bytes)) || !registry.ParseFromString(bytes)) registry.Clear();
+  return registry;
+}
+
+etcd::TxnRequest Swap(const etcd::RangeResponse& read, const std::string& bytes) {
+  etcd::TxnRequest swap = store::WriteValue(kKey, join::Sha256(bytes) + bytes);
+  etcd::TxnRequest::Compare& unchanged = *swap.add_compare();
+  unchanged.set_key(kKey);
+  unchanged.set_times_written(0);
+  if (read.kvs().empty()) return swap;
+  unchanged.set_target(etcd::TxnRequest::Compare::VALUE);
+  unchanged.set_value(read.kvs(0).value());
+  return swap;
+}
+
+int64_t RevisionIn(const etcd::RangeResponse& read) {
+  return read.kvs().empty() ? 0 : read.kvs(0).revision();
+}
+
+}  // namespace
+
+StoredRegistry::StoredRegistry(join::MachineFolder& folder)
+    : folder_(folder), rpc_({.members = {}, .certs = folder.certs(), .bind = ""}) {}
+
+// Aborted if another change came first.
+absl::Status StoredRegistry::Attempt(const std::string& url,
+                                     const std::function<absl::Status(Registry&)>& edit, bool& sent) {
+  etcd::RangeRequest request;
+  request.set_key(kKey);
+  const absl::StatusOr<etcd::RangeResponse> read = rpc_.Await(url, store::kRange, request, kSilence);
+  if (!read.ok()) return absl::UnavailableError(read.status().message());
+  const Registry stored = RegistryIn(*read);
+  if (absl::Status kept = folder_.Merge(stored); !kept.ok()) return kept;
+  revision_ = RevisionIn(*read);
+  digest_ = join::DigestOf(stored);
+  Registry next = folder_.registry();
+  if (absl::Status edited = edit(next); !edited.ok()) return edited;
+  next = join::Merged(next, {});
+  if (join::DigestOf(next) == digest_) return absl::OkStatus();
+  const auto written = rpc_.Await(url, store::kTxn, Swap(*read, next.SerializeAsString()), kSilence);
+  sent = sent || !written.ok();
+  if (!written.ok()) return absl::UnavailableError(written.status().message());
+  return written->succeeded() ? folder_.Merge(next) : absl::AbortedError("other changes keep coming first");
+}
+
+absl::Status StoredRegistry::Change(const std::function<absl::Status(Registry&)>& edit) {
+  const std::vector<join::Machine> voters = join::Voters(folder_.registry());
+  bool sent = false;
+  absl::Status status;
+  absl::Status edited;
+  const auto noted = [&](Registry& registry) { return edited = edit(registry); };
+  for (const std::string& member : join::AddressesOf(voters, join::Port::kStore)) {
+    int turns = 0;
+    do {
+      status = Attempt(store::UrlOf(member, store::Port::kClient), noted, sent);
+    } while (absl::IsAborted(status) && ++turns < kMostTurns);
+    if (!edited.ok() || (!absl::IsUnavailable(status) && !absl::IsAborted(status))) return status;
+  }
+  return {sent ? absl::StatusCode::kUnknown : absl::StatusCode::kUnavailable,
+          absl::StrCat(NoMajority(voters), ", so ", sent ? "the change may not be stored" : "nothing changed",
+                       " (", status.message(), ")")};
+}
+
+void StoredRegistry::Sync(const std::string& member) {
+  const std::string url = store::UrlOf(member, store::Port::kClient);
+  etcd::RangeRequest request;
+  request.set_key(kKey);
+  request.set_keys_only(true);
+  const absl::StatusOr<etcd::RangeResponse> read = rpc_.Await(url, store::kRange, request, kSilenceOfSync);
+  if (!read.ok() || (RevisionIn(*read) == revision_ && join::DigestOf(folder_.registry()) == digest_)) return;
+  bool sent = false;
+  Attempt(
+      url, [](Registry&) { return absl::OkStatus(); }, sent)
+      .IgnoreError();
+}
+
+std::string NoMajority(const std::vector<join::Machine>& voters) {
+  const auto describe = [](std::string* text, const join::Machine& server) {
+    absl::StrAppend(text, server.name(), " at ", server.address());
+  };
+  return absl::StrCat("no majority of the servers that vote is in service (",
+                      absl::StrJoin(voters, ", ", describe), ")");
+}
+
+}  // namespace tariff::server

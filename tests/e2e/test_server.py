@@ -1,0 +1,165 @@
+"""One `tariff server`, and the hosts that join it."""
+
+import shutil
+import socket
+import ssl
+import subprocess
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import TARIFF, popen, wait_for
+from servers import Servers
+
+
+@pytest.fixture
+def fleet(tmp_path: Path) -> Iterator[Servers]:
+    made = Servers(tmp_path)
+    yield made
+    made.close()
+
+
+def test_one_server_prices_depths_and_restarts_from_its_folder_alone(fleet: Servers) -> None:
+    fleet.found("a", "--listen-http", f"{fleet.ip('a')}:8080", "--plain-networks", "127.0.0.0/8,10.0.0.0/8")
+    fleet.host("h", *fleet.through("a", "host"))
+    fleet.await_answer("a", port=8080)
+    assert fleet.ask("a", value=1e-6, port=8080).headers["X-Tariff-Depth"] == "quick"
+    assert fleet.change("a", 2500).returncode == 0
+    key = (fleet.folder / "a/host.secret").read_text().strip()[-64:]
+    assert key not in fleet.log("a") + fleet.log("h")
+    fleet.tariff("a", "store", "backup", fleet.folder / "backup")
+    assert key.encode() not in (fleet.folder / "backup").read_bytes()
+    assert not (fleet.folder / "h/certs/ca.key").exists()
+
+    fleet.kill("a", "h")
+    fleet.start("a", TARIFF, "server", "--plain-networks", "nonsense")
+    assert fleet.failure("a")[0] == 2
+    fleet.restart("a")
+    fleet.host("h", "--join", fleet.ip("a"))
+    fleet.await_answer("a", port=8080)
+    assert "deadline_ms = 2500" in fleet.tariff("a", "policy", "show")
+    assert "--plain-networks=10.0.0.0/8\n" in (fleet.folder / "a/flags").read_text()
+
+    fleet.nodes["h"].terminate()
+    assert fleet.failure("h")[0] == 0
+    fleet.nodes["a"].terminate()
+    assert fleet.failure("a")[0] == 0
+
+
+def test_each_mistake_in_joining_is_named_and_changes_nothing(fleet: Servers) -> None:
+    fleet.found("a")
+    fleet.host("h", *fleet.through("a", "host"))
+    fleet.await_answer("a")
+    machines = fleet.tariff("a", "machines", "list")
+    secret = (fleet.folder / "a/host.secret").read_text().strip()
+    for name, text in ("wrong", secret[:-8] + "0" * 8), ("cut", secret[:-8]):
+        (fleet.folder / f"{name}.secret").write_text(text)
+    changing = shutil.ignore_patterns("store", "coordinator", "*.part")
+    for copy in "a2", "a3":
+        shutil.copytree(fleet.folder / "a", fleet.folder / copy, ignore=changing)
+    shutil.copytree(fleet.folder / "h", fleet.folder / "h2")
+    (fleet.folder / "full").mkdir()
+    (fleet.folder / "full/notes").touch()
+
+    def with_secret(file: object) -> list:
+        return ["--join", fleet.ip("a"), "--secret-file", file]
+
+    fleet.host("wrong", *with_secret(fleet.folder / "wrong.secret"))
+    fleet.host("cut", *with_secret(fleet.folder / "cut.secret"))
+    fleet.host("inline", *with_secret(secret))
+    fleet.host("twin", *fleet.through("a", "host"), "--name", "h")
+    fleet.host("gpu", *fleet.through("a", "host"), "--class", "gpu")
+    fleet.host("h2", *fleet.through("a", "host"))
+    fleet.start("b", TARIFF, "server", *fleet.through("a", "host"), "--listen", fleet.ip("b"))
+    fleet.start("c", TARIFF, "server", *fleet.through("a", "server"), "--listen", fleet.ip("c"), "--name=a")
+    fleet.start("a3", TARIFF, "server", "--listen", fleet.ip("a3"))
+    fleet.start("full", TARIFF, "server", "--new", fleet.policy, "--listen", fleet.ip("full"))
+    fleet.restart("a2")
+    fleet.restart("empty")
+    for name, code, words in [
+        ("wrong", 7, "the secret is wrong"),
+        ("cut", 2, "not a whole secret"),
+        ("inline", 2, "takes a file"),
+        ("twin", 3, "the host h has already joined"),
+        ("gpu", 2, "--class must be one of the policy's: standard"),
+        ("h2", 3, "is the folder of the host h"),
+        ("b", 2, "a server joins with server.secret"),
+        ("c", 3, "the server a at"),
+        ("a2", 3, "not from a copy"),
+        ("a3", 3, "not from a copy"),
+        ("full", 3, "holds notes"),
+        ("empty", 3, "holds no server"),
+    ]:
+        ended, log = fleet.failure(name)
+        assert ended == code and words in log and secret[-64:-8] not in log, f"{name}: {log}"
+    assert fleet.tariff("a", "machines", "list") == machines
+    assert fleet.ask("a").status == 200
+
+
+def test_a_server_of_another_fleet_never_gets_the_secret(fleet: Servers) -> None:
+    """The mock answers as if it were the fleet, with the fleet's own authority, which is public."""
+    fleet.start("a", TARIFF, "server", "--new", fleet.policy, "--listen", fleet.ip("a"))
+    fleet.await_log("a", "A host joins")
+    subprocess.run([TARIFF, "certs", fleet.folder / "other"], check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(fleet.folder / "other/coordinator.crt", fleet.folder / "other/coordinator.key")
+    heard: list[bytes] = []
+
+    def field(number: int, value: bytes) -> bytes:
+        return bytes([number << 3 | 2, len(value) & 0x7F | 0x80, len(value) >> 7]) + value
+
+    def answer(port: socket.socket, authority: Path) -> None:
+        body = field(3, field(1, b"authority.crt") + field(2, authority.read_bytes()))
+        while True:
+            try:
+                with context.wrap_socket(port.accept()[0], server_side=True) as caller:
+                    heard.append(caller.recv(1 << 16))
+                    caller.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+            except (ssl.SSLError, ConnectionError):
+                continue
+            except OSError:
+                return
+
+    for name, authority, words in [
+        ("honest", "other/ca.crt", "is not of the fleet that this secret is for"),
+        ("posing", "a/certs/authority.crt", "bad certificate"),
+    ]:
+        with socket.create_server((fleet.ip(name), 7470)) as port:
+            threading.Thread(target=answer, args=(port, fleet.folder / authority), daemon=True).start()
+            fleet.host(name, "--join", fleet.ip(name), "--secret-file", fleet.folder / "a/host.secret")
+            fleet.await_log(name, words)
+            fleet.kill(name)
+            port.shutdown(socket.SHUT_RDWR)
+    key = (fleet.folder / "a/host.secret").read_bytes().strip()[-64:]
+    assert len(heard) >= 2 and not any(key in request for request in heard)
+
+
+def test_a_revoked_host_gets_no_work_and_its_secret_admits_nobody(fleet: Servers) -> None:
+    fleet.found("a")
+    for name in "gone", "stays":
+        fleet.host(name, *fleet.through("a", "host"))
+        fleet.await_log(name)
+    old_secret = shutil.copy(fleet.folder / "a/host.secret", fleet.folder)
+    old_certs = shutil.copytree(fleet.folder / "gone/certs", fleet.folder / "old")
+    assert fleet.run("a", "machines", "revoke", "host", "nobody").returncode == 2
+    assert fleet.run("a", "machines", "revoke", "server", "a").returncode == 2
+
+    fleet.tariff("a", "machines", "revoke", "host", "gone")
+    code, log = fleet.failure("gone")
+    assert code == 7 and "has been revoked" in log
+    fleet.host("gone", *fleet.through("a", "host"))
+    fleet.host("again", "--join", fleet.ip("a"), "--secret-file", old_secret)
+    assert fleet.failure("gone")[0] == fleet.failure("again")[0] == 7
+
+    # With its key and without --join, it never hears that it is revoked.
+    place = ["--region=local", "--class=standard", f"--matchers={fleet.ip('a')}:7472", "--certs", old_certs]
+    fleet.nodes["deaf"] = popen([TARIFF, "host", "--ranker=fennel", *place])
+    fleet.await_log("a", "certificate revoked")
+    fleet.await_answer("a")
+    assert {fleet.ask("a").headers["X-Tariff-Host"] for _ in range(20)} == {"local/standard/stays"}
+    wait_for(lambda: "tariff-revoked" in (fleet.folder / "stays/certs/ca.crt").read_text(), "the revocation")
+
+    fleet.host("again", *fleet.through("a", "host"))
+    fleet.await_log("again")

@@ -1,0 +1,113 @@
+"""A fleet that grows from one `tariff server` to three, and loses some."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import wait_for
+from servers import CAPPED, POLICY, Load, Servers
+
+pytestmark = pytest.mark.faults
+
+
+@pytest.fixture
+def fleet(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Servers]:
+    """It has grown under load. The hosts joined its first server, whose folder of then is in `alone`."""
+    made = Servers(tmp_path, getattr(request, "param", POLICY))
+    try:
+        made.found("a")
+        for name in "h1", "h2":
+            made.host(name, *made.through("a", "host"))
+        for name in "h1", "h2":
+            made.await_log(name)
+        made.await_answer("a")
+        shutil.copytree(tmp_path / "a", tmp_path / "alone", ignore=shutil.ignore_patterns("*.part", "*.tmp"))
+        with Load(made, "a") as load:
+            made.join("b", "a")
+            made.await_answer("b")
+            made.join("c", "b")
+            made.await_answer("c")
+            made.await_voters("a", "b", "c")
+        assert load.answered > 0 and not load.failures
+        yield made
+    finally:
+        made.close()
+
+
+def await_change(fleet: Servers, server: str, deadline_ms: int) -> None:
+    wait_for(lambda: fleet.change(server, deadline_ms).returncode == 0, "a change")
+
+
+def test_one_is_killed_and_returns_with_an_old_folder_and_another_dies_for_good(fleet: Servers) -> None:
+    assert fleet.change("a", 2900).returncode == 0
+    with Load(fleet, "b", "c") as load:
+        fleet.kill("a")
+        assert "deadline_ms = 2900" in fleet.tariff("b", "policy", "show")
+        await_change(fleet, "b", 2800)
+        fleet.kill("h1")
+        fleet.host("h1", "--join", fleet.ip("a"))
+        fleet.host("h3", *fleet.through("c", "host"))
+        fleet.await_log("h1")
+        fleet.await_log("h3")
+
+        shutil.rmtree(fleet.folder / "a")
+        (fleet.folder / "alone").rename(fleet.folder / "a")
+        fleet.restart("a")
+        fleet.await_answer("a")
+        fleet.await_voters("a", "b", "c")
+    assert load.answered > 0 and not load.failures
+    assert "h3" in fleet.tariff("a", "machines", "list")
+
+    with Load(fleet, "a", "c") as load:
+        fleet.kill("b")
+        assert "deadline_ms = 2800" in fleet.tariff("a", "policy", "show")
+        await_change(fleet, "a", 2700)
+        fleet.tariff("c", "machines", "revoke", "server", "b")
+        fleet.await_voters("a", "c")
+        assert "deadline_ms = 2700" in fleet.tariff("c", "policy", "show")
+        fleet.tariff("c", "retire", "b/matcher")
+    assert load.answered > 0 and not load.failures
+    fleet.restart("b")
+    assert fleet.failure("b")[0] == 7
+
+
+def test_without_a_majority_changes_are_refused_until_lost_servers_are_replaced(fleet: Servers) -> None:
+    assert fleet.change("a", 2900).returncode == 0
+    fleet.kill("a", "b")
+    refused = fleet.run("c", "machines", "revoke", "host", "h1", "--timeout", 1)
+    assert refused.returncode == 4 and "no majority of the servers" in refused.stderr
+    assert fleet.change("c", 2800, "--timeout", 1).returncode in (4, 5)
+    fleet.await_answer("c")
+
+    for name in "a", "b":
+        shutil.rmtree(fleet.folder / name)
+    fleet.join("a", "c")
+    fleet.await_log("a", "no majority of the servers")
+    fleet.kill("a")
+    for name in "a", "b":
+        fleet.join(name, "c", "--replace")
+    fleet.await_answer("a")
+    fleet.await_voters("a", "b", "c")
+    assert "deadline_ms = 2900" in fleet.tariff("a", "policy", "show")
+    assert "host    h1                       joined" in fleet.tariff("b", "machines", "list")
+    await_change(fleet, "b", 2700)
+
+
+@pytest.mark.parametrize("fleet", [CAPPED], indirect=True, ids=["capped"])
+def test_a_revoked_server_stops_and_a_fourth_takes_its_vote(fleet: Servers) -> None:
+    fleet.join("d", "c")
+    fleet.await_answer("d")
+    assert fleet.change("a", 2900).returncode == 0
+    with Load(fleet, "b", "c", "d") as load:
+        fleet.tariff("b", "machines", "revoke", "server", "a")
+        code, log = fleet.failure("a")
+        assert code == 7 and "has been revoked" in log
+        fleet.await_voters("b", "c", "d")
+        assert "deadline_ms = 2900" in fleet.tariff("d", "policy", "show")
+        await_change(fleet, "d", 2800)
+    assert load.answered > 0 and not load.failures
+    fleet.restart("a")
+    assert fleet.failure("a")[0] == 7
+    assert fleet.run("a", "status", "--coordinators", f"{fleet.ip('b')}:7471").returncode == 7

@@ -45,6 +45,8 @@ struct Options {
   double speed = 40;
   int deadline_ms = 50;
   int turn_us = 0;
+  double budget = 0.9;
+  float price = 0;
   bool score = false;
   size_t payload_bytes = 0;
   size_t answer_bytes = 0;
@@ -156,6 +158,7 @@ Bench::Bench(const Options& options)
   const std::string speed = std::to_string(options.speed);
   const lab::Scenario scenario =
       lab::ParseScenario("seed = 1\nduration_s = 100\ndeadline_ms = " + std::to_string(options.deadline_ms) +
+                         "\nhost_budget = " + std::to_string(options.budget) +
                          "\n[classes.card]\nlanes = " + std::to_string(options.lanes) +
                          "\nspeed = { light = " + speed + ", medium = " + speed + ", large = " + speed +
                          ", rerank = " + speed + " }\n[regions.east]\nrate = 1000\nhosts = { card = 1 }")
@@ -227,7 +230,7 @@ void Bench::SendWork() {
   work.attempt.key = Random::Mix(sent_);
   work.attempt.sent_at = now_;
   work.attempt.may_bounce = sent_ % 2 == 0;
-  work.terms.price = price_;
+  work.terms.price = options_.price > 0 ? Price{options_.price} : price_;
   host_.OnFrame(now_, kLink, &work);
   counts_.open += sent_ - ended_;
 }
@@ -283,7 +286,8 @@ void Bench::Measure() {
   const auto each = [&](auto sum) { return static_cast<double>(sum) / static_cast<double>(sent_ - before); };
   std::printf("a request: %.2f us, %.2f allocations, %.2f replies, %.2f loads, %.4f refused; ", each(us),
               each(allocations), each(counts_.replies), each(counts_.loads), each(counts_.refused));
-  std::printf("%.0f open, price %.2f, digest %016lx\n", each(counts_.open), price_.amount, digest_);
+  std::printf("%.0f open, price %.2f, digest %016lx\n", each(counts_.open), works_.front().terms.price.amount,
+              digest_);
 }
 
 }  // namespace
@@ -299,6 +303,8 @@ int main(int argc, char** argv) try {
   app.add_option("--speed", options.speed)->check(CLI::PositiveNumber);
   app.add_option("--deadline-ms", options.deadline_ms)->check(CLI::Range(10, 10'000));
   app.add_option("--turn-us", options.turn_us, "Between a matcher's writes; 0 for the longest that it waits");
+  app.add_option("--budget", options.budget, "At 1 the backlog is all queue")->check(CLI::Range(0.1, 1.0));
+  app.add_option("--price", options.price, "A low one makes it longer; 0 for the one that clears");
   app.add_flag("--score", options.score, "With the stand-in ranker, in place of one that does nothing");
   app.add_option("--payload-bytes", options.payload_bytes, "Of a request");
   app.add_option("--answer-bytes", options.answer_bytes, "Of an answer's payload");

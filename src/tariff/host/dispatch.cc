@@ -21,8 +21,6 @@ constexpr float kShareOfTime = 0.17F;
 constexpr float kReserve = 0.5F;
 // In deadlines: what a job can lose on many lanes, to the ends of its stages and to others' calls.
 constexpr float kPackingLoss = 0.3F;
-// A job that lacks that much passes those whose steps are worth this many times less.
-constexpr float kMuchBetter = 2;
 // In deadlines: baselines wait for a call that cannot be interrupted, so none is longer.
 constexpr float kLongestCall = 0.25F;
 // Work that takes this much longer than expected is still over when an emulated lane wakes.
@@ -123,28 +121,11 @@ Time BaselinesWaitUntil(Time now, const Workload& work) {
 Job* NextOptional(const Workload& work) {
   const auto rate = static_cast<float>(work.lanes.allowance() * work.lanes.count());
   const Compute reserve{kReserve * Millis(work.deadline) * rate};
-  const JobQueue::Optional* next = nullptr;
-  Compute shortest{std::numeric_limits<float>::infinity()};
-  work.jobs.Update();
-  for (const JobQueue::Optional& entry : work.jobs.optional()) {
-    if (!entry.may_run) continue;
-    if (entry.left < shortest) next = &entry;
-    shortest = std::min({shortest, entry.left, entry.spare - reserve});
-    if (shortest <= Compute{}) break;
-  }
-  if (next == nullptr) return nullptr;
   // Plans fill the lanes to the brim, and what does not quite fit is to come off the lesser work.
   const Compute loss{kPackingLoss * Millis(work.deadline) * rate *
                      (1 - 1 / static_cast<float>(work.lanes.count()))};
-  if (!next->standing || work.lanes.count() == 1) return next->job;
-  Price to_beat = next->standing->best * kMuchBetter;
-  for (const JobQueue::Optional& entry : work.jobs.optional()) {
-    const std::optional<Knapsack::Standing>& standing = entry.standing;
-    if (!standing || standing->slack >= loss || standing->least <= to_beat || !entry.may_run) continue;
-    next = &entry;
-    to_beat = standing->best * kMuchBetter;
-  }
-  return next->job;
+  const Compute never{-std::numeric_limits<float>::infinity()};
+  return work.jobs.NextOptional({reserve, work.lanes.count() == 1 ? never : loss});
 }
 
 Time StartCalls(Time now, const Workload& work, DeepCalls& deep_calls) {

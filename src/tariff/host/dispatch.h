@@ -26,9 +26,8 @@ struct Workload {
 
 // Both start calls on the idle lanes, and return when to try again if no call ends before.
 
-// One request a call. Baselines go first, by deadline, and interrupt optional work. Then short work goes
-// before long work, as far as that leaves the long work its time. Work whose time is running out goes before
-// work of far less worth.
+// One request a call. Baselines go first, by deadline, and interrupt optional work. optional_jobs.h has the
+// order of the rest.
 Time StartCalls(Time now, const Workload& work);
 
 // Many requests a call. The scorer with the most work ready goes first, unless a stage of another's would

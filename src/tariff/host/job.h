@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <compare>
 #include <memory>
 #include <optional>
 #include <string>
@@ -31,7 +32,15 @@ using JobPtr = Counted<Job>;
 class Job final : public Pooled {
  public:
   // Its place in its queue: by deadline, and then by arrival.
-  using Rank = std::pair<Time, uint64_t>;
+  struct Rank {
+    Time due;
+    uint64_t number = 0;
+
+    auto operator<=>(const Rank&) const = default;
+    bool operator<(const Rank& other) const {
+      return due != other.due ? due < other.due : number < other.number;
+    }
+  };
   // What the jobs of a queue keep up to date: their sums, and which of them have changed.
   struct Tally {
     double baseline_left = 0;

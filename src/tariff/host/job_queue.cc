@@ -30,15 +30,6 @@ void Erase(SlidingList<Job*>& list, Job& job) {
   list.Erase(index);
 }
 
-// Of the first entry that is not before this rank.
-size_t PlaceOf(std::span<const JobQueue::Optional> entries, const Job::Rank& rank) {
-  if (entries.size() > kNearby)
-    return std::ranges::lower_bound(entries, rank, {}, &JobQueue::Optional::rank) - entries.begin();
-  size_t index = entries.size();
-  while (index > 0 && entries[index - 1].rank >= rank) --index;
-  return index;
-}
-
 }  // namespace
 
 // A lane may still hold one of them.
@@ -75,15 +66,8 @@ inline void JobQueue::List(Job& job, bool baseline, bool optional) {
   const bool startable = baseline && (job.MayRun() || job.one_call());
   if (std::exchange(job.listing_.startable, startable) != startable)
     startable ? Insert(startable_, job) : Erase(startable_, job);
-  if (optional || job.listing_.optional) ListOptional(job, optional);
-}
-
-void JobQueue::ListOptional(Job& job, bool optional) {
-  const bool listed = std::exchange(job.listing_.optional, optional);
-  const size_t place = PlaceOf(optional_.items(), job.rank());
-  if (!optional) return optional_.Erase(place);
-  const Optional entry{&job, job.rank(), job.Left(), job.spare(), job.standing(), job.MayRun()};
-  listed ? void(optional_.items()[place] = entry) : optional_.Insert(place, entry);
+  if (optional) optional_.Put(job);
+  if (std::exchange(job.listing_.optional, optional) && !optional) optional_.Erase(job);
 }
 
 void JobQueue::ListChanged() {

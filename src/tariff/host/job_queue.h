@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tariff/host/job.h"
+#include "tariff/host/optional_jobs.h"
 #include "tariff/host/sliding_list.h"
 
 namespace tariff {
@@ -13,17 +14,6 @@ namespace tariff {
 // their own changes. The sums are always right, and the lists are right as of the last Update.
 class JobQueue {
  public:
-  // A job that has its baseline and more items ready, with what the order of work goes by. These are copies,
-  // so that a search reads them from one array.
-  struct Optional {
-    Job* job = nullptr;
-    Job::Rank rank;
-    Compute left;
-    Compute spare;
-    std::optional<Knapsack::Standing> standing;
-    bool may_run = false;
-  };
-
   JobQueue() = default;
   JobQueue(const JobQueue&) = delete;
   JobQueue& operator=(const JobQueue&) = delete;
@@ -41,7 +31,12 @@ class JobQueue {
   std::span<Job* const> baselines() const { return baselines_.items(); }
   // The baselines, but for those that only wait for their lanes.
   std::span<Job* const> startable() const { return startable_.items(); }
-  std::span<const Optional> optional() const { return optional_.items(); }
+  std::span<const OptionalJobs::Entry> optional() const { return optional_.entries(); }
+  // The one of those that runs next, or null.
+  Job* NextOptional(OptionalJobs::Terms terms) {
+    Update();
+    return optional_.Next(terms);
+  }
   // The next of the queued jobs that have come to have a baseline, or to be done or failed. Null if none has.
   Job* TakeProgressed() { return AnyProgressed() ? TakeFirstProgressed() : nullptr; }
   bool AnyProgressed() {
@@ -72,14 +67,13 @@ class JobQueue {
   }
   void ListChanged();
   void List(Job& job, bool baseline, bool optional);
-  void ListOptional(Job& job, bool optional);
   Job* TakeFirstProgressed();
 
   Job::Tally tally_;
   SlidingList<Job*> all_;
   SlidingList<Job*> baselines_;
   SlidingList<Job*> startable_;
-  SlidingList<Optional> optional_;
+  OptionalJobs optional_;
   // When they are in order, the earliest deadline comes last.
   std::vector<Job*> progressed_;
   bool progressed_in_order_ = true;

@@ -223,7 +223,7 @@ Waitings Planner::Gather(bool alone) const {
   };
   work_.jobs.Update();
   for (Job* job : work_.jobs.baselines()) add(*job);
-  for (const JobQueue::Optional& entry : work_.jobs.optional()) add(*entry.job);
+  for (const OptionalJobs::Entry& entry : work_.jobs.optional()) add(*entry.job);
   return jobs;
 }
 
@@ -289,7 +289,7 @@ const Job* Planner::Pressed() const {
   const Job* pressed = nullptr;
   Price its_least;
   Price lesser{std::numeric_limits<float>::infinity()};
-  for (const JobQueue::Optional& entry : work_.jobs.optional()) {
+  for (const OptionalJobs::Entry& entry : work_.jobs.optional()) {
     const std::optional<Knapsack::Standing>& standing = entry.standing;
     if (!standing || entry.job->ready().value_or(Job::Ready{.alone = true}).alone) continue;
     lesser = std::min(lesser, standing->best);

@@ -3,38 +3,48 @@
 #include <algorithm>
 #include <cstddef>
 #include <span>
+#include <utility>
 #include <vector>
 
 namespace tariff {
 
-// An array for items that mostly join near its end and leave near its start. An erasure moves the items on
-// the shorter side.
+// An array with room at both ends. An insertion or an erasure moves the items on its shorter side.
 template <class Item>
 class SlidingList {
  public:
-  std::span<Item> items() { return {slots_.data() + first_, slots_.data() + slots_.size()}; }
-  std::span<const Item> items() const { return {slots_.data() + first_, slots_.data() + slots_.size()}; }
-  size_t size() const { return slots_.size() - first_; }
-  bool empty() const { return slots_.size() == first_; }
+  std::span<Item> items() { return {slots_.data() + first_, size_}; }
+  std::span<const Item> items() const { return {slots_.data() + first_, size_}; }
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
 
   void Insert(size_t index, const Item& item) {
-    if (slots_.size() == slots_.capacity() && first_ >= size()) {
-      slots_.erase(slots_.begin(), slots_.begin() + first_);
-      first_ = 0;
-    }
-    if (index == size()) return slots_.push_back(item);
-    slots_.insert(slots_.begin() + first_ + index, item);
+    const bool down = 2 * index < size_ && first_ > 0;
+    if (!down && first_ + size_ == slots_.size()) MakeRoom();
+    Item* const first = slots_.data() + first_;
+    down ? std::copy(first, first + index, first - 1)
+         : std::copy_backward(first + index, first + size_, first + size_ + 1);
+    first_ -= down ? 1 : 0;
+    ++size_;
+    slots_[first_ + index] = item;
   }
   void Erase(size_t index) {
-    const auto erased = slots_.begin() + first_ + index;
-    if (2 * index >= size()) return void(slots_.erase(erased));
-    std::move_backward(erased - index, erased, erased + 1);
-    ++first_;
+    const bool up = 2 * index < size_;
+    Item* const first = slots_.data() + first_;
+    up ? std::copy_backward(first, first + index, first + index + 1)
+       : std::copy(first + index + 1, first + size_, first + index);
+    first_ += up ? 1 : 0;
+    --size_;
   }
 
  private:
+  [[gnu::noinline]] void MakeRoom() {
+    slots_.erase(slots_.begin(), slots_.begin() + std::exchange(first_, 0));
+    slots_.resize(std::max(slots_.capacity(), 2 * size_ + 4));
+  }
+
   std::vector<Item> slots_;
   size_t first_ = 0;
+  size_t size_ = 0;
 };
 
 }  // namespace tariff

@@ -104,56 +104,52 @@ Time Dispatcher::QuietAt(const Attempt& attempt, const Upstream& peer, Duration 
   return std::max(since + length, stalled_at_ + peer.round_trip() / 2 + pulse);
 }
 
-Time Dispatcher::QuietAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer,
-                         Duration length) const {
-  const Duration pulse = RhythmOf(request).pulse;
-  // A pulse that was asked for late comes as late.
-  return std::max(QuietAt(attempt, peer, length, pulse), request.stalled_at + peer.round_trip() + pulse);
-}
-
-inline Time Dispatcher::AskAt(const OpenRequest& request, const Attempt& attempt,
-                              const Upstream& peer) const {
-  const Duration pulse = RhythmOf(request).pulse;
-  if (pulse == rhythm_.pulse || peer.silent()) return kNever;
+[[gnu::noinline]] Time Dispatcher::AskAt(const Attempt& attempt, const Upstream& peer, Duration pulse) const {
   const auto asked = asked_at_.find(peer.link);
   return std::max({attempt.at, peer.heard_at - peer.round_trip(),
                    asked != asked_at_.end() ? asked->second : kLongAgo}) +
          pulse;
 }
 
-[[gnu::always_inline]] inline Time Dispatcher::OverdueAt(const OpenRequest& request, const Attempt& attempt,
-                                                         const Upstream& peer) const {
+[[gnu::always_inline]] inline Dispatcher::Schedule Dispatcher::ScheduleOf(const OpenRequest& request,
+                                                                          const Attempt& attempt,
+                                                                          const Upstream& peer) const {
   const Rhythm rhythm = RhythmOf(request);
-  return peer.silent()
-             ? attempt.at
-             : QuietAt(request, attempt, peer, Timeout(rhythm) - rhythm.patience + rhythm.pulse * 4 / 3);
+  const Duration timeout = Timeout(rhythm);
+  const auto quiet_at = [&](Duration length) {
+    // A pulse that was asked for late comes as late.
+    return std::max(QuietAt(attempt, peer, length, rhythm.pulse),
+                    request.stalled_at + peer.round_trip() + rhythm.pulse);
+  };
+  const Time overdue =
+      peer.silent() ? attempt.at : quiet_at(timeout - rhythm.patience + rhythm.pulse * 4 / 3);
+  const Time timed_out = quiet_at(timeout);
+  return {.ask = rhythm.pulse == rhythm_.pulse || peer.silent() ? kNever : AskAt(attempt, peer, rhythm.pulse),
+          .overdue = overdue,
+          .hedge = HedgeAt(request, attempt, peer, overdue, rhythm),
+          .timed_out = timed_out,
+          // What has waited less than the others may yet be spared its resend, if the peer has only stalled.
+          .resend = peer.silent() ? attempt.at + timeout : timed_out};
 }
 
 [[gnu::always_inline]] inline Time Dispatcher::HedgeAt(const OpenRequest& request, const Attempt& attempt,
-                                                       const Upstream& peer) const {
+                                                       const Upstream& peer, Time overdue,
+                                                       const Rhythm& rhythm) const {
   const Time last = LastUseful(request);
-  const Time overdue = OverdueAt(request, attempt, peer);
-  const Duration patience = RhythmOf(request).patience;
   // The router above needs time for another way too.
   if (kind_ == Peers::kHosts) {
     const Duration time = std::max(last - attempt.at, Duration::zero());
     if (request.one_call) return request.second_calls ? attempt.at + FallbackAfter(time) : kNever;
     return attempt.at + std::clamp(std::min(overdue - attempt.at, 2 * usual_.get()), time / 3,
-                                   std::max(time / 2, patience));
+                                   std::max(time / 2, rhythm.patience));
   }
   // Another region is the better way, since this one may be down.
-  for (const Duration way : {peer.elsewhere, peer.way()}) {
-    if (way <= last - overdue) return std::max(overdue, last - way - patience * 3 / 2);
-  }
-  return kNever;
+  const Duration way = peer.elsewhere <= last - overdue ? peer.elsewhere : peer.way();
+  return way <= last - overdue ? std::max(overdue, last - way - rhythm.patience * 3 / 2) : kNever;
 }
 
-void Dispatcher::Arm(OpenRequest& request, const Attempt& attempt, const Upstream& peer) {
-  // What has waited less than the others may yet be spared its resend, if the peer has only stalled.
-  const Time timeout =
-      peer.silent() ? attempt.at + Timeout(RhythmOf(request)) : TimesOutAt(request, attempt, peer);
-  requests_.SetResend(request,
-                      std::min({timeout, HedgeAt(request, attempt, peer), AskAt(request, attempt, peer)}));
+[[gnu::flatten]] void Dispatcher::Arm(OpenRequest& request, const Attempt& attempt, const Upstream& peer) {
+  requests_.SetResend(request, ScheduleOf(request, attempt, peer).first());
 }
 
 bool Dispatcher::MayTry(Time now, const OpenRequest& request, const Upstream& peer) const {
@@ -272,7 +268,8 @@ void Dispatcher::SendTo(Time now, OpenRequest& request, Upstream& peer) {
 // Faults come in heaps. A request that has no time to find out whether its peer was spared the last one also
 // goes to another region.
 void Dispatcher::SendTwice(Time now, OpenRequest& request, const Upstream& first) {
-  const Duration afterwards = LastUseful(request) - OverdueAt(request, request.attempts.back(), first);
+  const Duration afterwards =
+      LastUseful(request) - ScheduleOf(request, request.attempts.back(), first).overdue;
   const bool spared = first.heard_at >= trouble_at_ + first.round_trip();
   if (spared || first.elsewhere <= afterwards || first.elsewhere == Duration::max() ||
       !BudgetOf(request).Affords(Need::kGuess))
@@ -402,22 +399,25 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   if (IsShort(request) && now > request.resend_at + rhythm.pulse / 2 &&
       now > request.stalled_at + deadline / 2)
     request.stalled_at = now;
-  if (now >= AskAt(request, *attempt, peer)) {
+  Schedule schedule = ScheduleOf(request, *attempt, peer);
+  if (now >= schedule.ask) {
     asked_at_[peer.link] = now;
     hop_.Probe(now, peer);
   }
-  if (now >= TimesOutAt(request, *attempt, peer)) Eject(now, peer, rhythm);
-  const bool urgent = now >= HedgeAt(request, *attempt, peer);
-  if (!urgent && !(peer.silent() && now >= sent_at + Timeout(rhythm))) return Arm(request, *attempt, peer);
+  if (now >= schedule.timed_out) Eject(now, peer, rhythm);
+  if (now >= std::min(schedule.ask, schedule.timed_out)) schedule = ScheduleOf(request, *attempt, peer);
+  const bool urgent = now >= schedule.hedge;
+  if (!urgent && !(peer.silent() && now >= schedule.resend))
+    return requests_.SetResend(request, schedule.first());
 
-  const bool quiet = now >= OverdueAt(request, *attempt, peer);
+  const bool quiet = now >= schedule.overdue;
   if (quiet) Probe(now, peer.zone, deadline);
   // The hedge takes over the request's timer. But a request that is unread has probed a far peer since it was
   // sent.
   if (quiet && peer.round_trip() > rhythm.patience && peer.probed_at != kNever &&
       peer.read < attempt->number) {
     peer.probed_at = std::min(peer.probed_at, sent_at);
-    review_at_ = std::min(review_at_, TimesOutAt(request, *attempt, peer));
+    review_at_ = std::min(review_at_, schedule.timed_out);
   }
   const bool held = HoldCopy(now, request);
   const bool affords =

@@ -144,6 +144,20 @@ class Dispatcher {
   // No rhythm is faster than this deadline's.
   static constexpr Duration kShortestDeadline = FromMillis(60);
 
+  // The moments of an attempt that gets no answer, if its peer says nothing more.
+  struct Schedule {
+    // The peer is asked for a pulse that it would not send by itself.
+    Time ask;
+    // It has missed a pulse.
+    Time overdue;
+    Time hedge;
+    // The peer is ejected, and the request is sent again.
+    Time timed_out;
+    Time resend;
+
+    Time first() const { return std::min(std::min(ask, hedge), resend); }
+  };
+
   Upstream* Find(LinkId link) const;
   void Eject(Time now, Upstream& peer, const Rhythm& by);
   // Short requests have one for each doubling of their time, since they resend at stalls that others wait
@@ -161,15 +175,10 @@ class Dispatcher {
   Time LastUseful(const OpenRequest& request) const { return request.due - RhythmOf(request).pulse / 2; }
   // When the peer will have said nothing of the attempt for this long.
   Time QuietAt(const Attempt& attempt, const Upstream& peer, Duration length, Duration pulse) const;
-  Time QuietAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer,
-               Duration length) const;
-  Time TimesOutAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const {
-    return QuietAt(request, attempt, peer, Timeout(RhythmOf(request)));
-  }
-  // When to ask the peer for a pulse that it would not send by itself.
-  Time AskAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const;
-  Time OverdueAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const;
-  Time HedgeAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const;
+  Schedule ScheduleOf(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const;
+  Time AskAt(const Attempt& attempt, const Upstream& peer, Duration pulse) const;
+  Time HedgeAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer, Time overdue,
+               const Rhythm& rhythm) const;
   void Arm(OpenRequest& request, const Attempt& attempt, const Upstream& peer);
   // Whether lost packets delay its messages more than queues delay all peers'.
   bool IsLossy(const OpenRequest& request, const Upstream& peer) const {

@@ -76,9 +76,10 @@ struct OpenRequest : Pooled {
 
   // The latest attempt on the link, or null.
   const Attempt* On(LinkId link) const {
-    const auto found =
-        std::find_if(attempts.rbegin(), attempts.rend(), [&](auto& one) { return one.link == link; });
-    return found == attempts.rend() ? nullptr : &*found;
+    for (const Attempt* one = attempts.end(); one != attempts.begin();) {
+      if ((--one)->link == link) return one;
+    }
+    return nullptr;
   }
   Attempt* On(LinkId link) { return const_cast<Attempt*>(std::as_const(*this).On(link)); }
   bool Has(Attempt::State state) const { return std::ranges::count(attempts, state, &Attempt::state) > 0; }

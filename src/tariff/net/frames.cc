@@ -68,8 +68,9 @@ void WriteFrame(std::span<char> out, uint8_t type, const google::protobuf::Messa
 
 void ForEachWholeFrame(std::string_view bytes, OnFrame on_frame) {
   while (HasWholeFrame(bytes)) {
-    const std::string_view header = Cut(bytes, kFrameHeaderBytes);
-    if (!on_frame(header[0], Cut(bytes, BodySize(header)))) return;
+    const size_t size = BodySize(bytes);
+    if (!on_frame(bytes[0], {bytes.data() + kFrameHeaderBytes, size})) return;
+    bytes.remove_prefix(kFrameHeaderBytes + size);
   }
 }
 

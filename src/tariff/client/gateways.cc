@@ -42,6 +42,7 @@ void Gateways::Remove(LinkId link) {
 
 void Gateways::Survey(Time now, const Rhythm& rhythm) {
   survey_at_ = now + rhythm.pulse;
+  turn_of_ = nullptr;
   absl::InlinedVector<Gateway*, 32> links;
   best_ = nullptr;
   Duration least = Duration::max();
@@ -116,9 +117,12 @@ Gateways::Gateway* Gateways::Next(Time now, Duration time_left, const Rhythm& rh
   if (now >= survey_at_) Survey(now, rhythm);
   if (nearest_.empty()) return nullptr;
   run_ = run_ < kLongestRun && network.Writing(last_) ? run_ + 1 : 1;
-  if (run_ > 1) --turn_;
-  const auto& process = nearest_[turn_ % nearest_.size()];
-  Gateway* next = process[turn_++ / nearest_.size() % process.size()];
+  if (run_ == 1 || turn_of_ == nullptr) {
+    if (run_ > 1) --turn_;
+    const auto& process = nearest_[turn_ % nearest_.size()];
+    turn_of_ = process[turn_++ / nearest_.size() % process.size()];
+  }
+  Gateway* next = turn_of_;
   last_ = next->link;
   if (Spills(now, *next, time_left)) {
     Gateway* roomy = Best(now, time_left, rhythm, [&](const Gateway& other) {

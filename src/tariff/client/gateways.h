@@ -109,6 +109,7 @@ class Gateways {
   uint64_t turn_;
   // Whose turn it was last, and how many requests it got.
   LinkId last_{};
+  Gateway* turn_of_ = nullptr;  // null after a survey
   int run_ = 0;
   Random random_;
 };

@@ -279,7 +279,7 @@ void Dispatcher::SendTwice(Time now, OpenRequest& request, const Upstream& first
 
 bool Dispatcher::SendApart(Time now, OpenRequest& request) {
   Upstream& first = *Find(request.attempts.back().link);
-  const Time overdue = OverdueAt(request, request.attempts.back(), first);
+  const Time overdue = ScheduleOf(request, request.attempts.back(), first).overdue;
   request.avoids = first.region;
   const bool sent = Send(now, request);
   request.avoids.reset();

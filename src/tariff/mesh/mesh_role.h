@@ -283,7 +283,7 @@ class MeshRole : public virtual Role {
   NameClaims names_;
   Layouts layouts_;
   Dialer dialer_;
-  absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;
+  LinkMap<std::unique_ptr<Link>> links_;
   // Each unary call is a link, so these are kept light.
   LinkMap<Credential> callers_;
   std::vector<Peer*> peers_;

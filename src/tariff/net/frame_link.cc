@@ -83,7 +83,8 @@ class FrameLink final : public Link, Stream::Handler {
     writer_.Append(stream_->Output(), work);
   }
 
-  void PutBeside(frame::Work work) {
+  [[gnu::noinline]] void PutBeside(const frame::Work& whole) {
+    frame::Work work = whole;
     frame::Request& request = work.request;
     const std::string_view candidates = request.candidates.value_or("");
     std::string encrypted;
@@ -102,11 +103,7 @@ class FrameLink final : public Link, Stream::Handler {
   }
 
   void Put(const frame::Reply& reply) {
-    if (reply.outcome.answer && Overflows(*reply.outcome.answer)) {
-      frame::Reply refusal = reply;
-      RefuseInstead(refusal);
-      return Put(refusal);
-    }
+    if (reply.outcome.answer && Overflows(*reply.outcome.answer)) return PutRefusal(reply);
     if (long_answers_.Wants(reply) && notice_.reads_parts()) {
       long_answers_.Add(reply);
       stream_->Output();
@@ -114,6 +111,12 @@ class FrameLink final : public Link, Stream::Handler {
     }
     long_answers_.Note(reply);
     writer_.Append(stream_->Output(), reply);
+  }
+
+  [[gnu::noinline]] void PutRefusal(const frame::Reply& reply) {
+    frame::Reply refusal = reply;
+    RefuseInstead(refusal);
+    Put(refusal);
   }
 
   // A stream that holds too much is closed, which would end every request on it.
@@ -155,7 +158,8 @@ class FrameLink final : public Link, Stream::Handler {
 
   void OnBytes(Time now, std::string_view bytes) override {
     const auto deliver = [&](uint8_t type, std::string_view body) {
-      Deliver(now, type, body);
+      type >= static_cast<uint8_t>(frame::Type::kCall) ? DeliverFixed(now, type, body, /*after_parts=*/false)
+                                                       : DeliverOther(now, type, body);
       return open_;
     };
     const absl::Status status = deframer_.Feed(bytes, deliver, [&](std::string_view frames) {
@@ -164,8 +168,7 @@ class FrameLink final : public Link, Stream::Handler {
     if (!status.ok()) OnEnd(now, std::string(status.message()));
   }
 
-  void Deliver(Time now, uint8_t type, std::string_view body) {
-    if (type >= static_cast<uint8_t>(frame::Type::kCall)) return DeliverFixed(now, type, body, false);
+  [[gnu::noinline]] void DeliverOther(Time now, uint8_t type, std::string_view body) {
     if (type == kReplyAfterPartsFrame)
       return DeliverFixed(now, static_cast<uint8_t>(frame::Type::kReply), body, /*after_parts=*/true);
     if (type == kNoticeFrame) return OnNotice(now, body);
@@ -208,6 +211,13 @@ class FrameLink final : public Link, Stream::Handler {
   }
 
   void Deliver(Time now, frame::Any frame, bool after_parts) {
+    frame::Work** work = std::get_if<frame::Work*>(&frame);
+    if (after_parts || !payload_.empty() || (work != nullptr && !(*work)->payload_key.empty()))
+      return DeliverLarge(now, frame, after_parts);
+    Pass(now, frame);
+  }
+
+  [[gnu::noinline]] void DeliverLarge(Time now, frame::Any frame, bool after_parts) {
     if (after_parts && (!parts_.empty() || parts_dropped_)) {
       frame::Reply** reply = std::get_if<frame::Reply*>(&frame);
       if (reply == nullptr || !(*reply)->outcome.answer) return OnEnd(now, "parts without an answer");
@@ -221,6 +231,10 @@ class FrameLink final : public Link, Stream::Handler {
     if (work != nullptr && payload_.empty() && !(*work)->payload_key.empty())
       return OnEnd(now, "a key without a payload");
     if (!payload_.empty()) AttachPayload(**work);
+    Pass(now, frame);
+  }
+
+  void Pass(Time now, frame::Any frame) {
     if (process_) OnHeard(now);
     board_.Deliver(now, id_, frame);
   }
@@ -261,7 +275,10 @@ class FrameLink final : public Link, Stream::Handler {
 
   void OnHeard(Time now) {
     process_->last_heard = now;
-    if (now < news_at_) return;
+    if (now >= news_at_) TellNews(now);
+  }
+
+  [[gnu::noinline]] void TellNews(Time now) {
     news_at_ = now + kNewsPeriod;
     if (from_host_) process_->expires_at = notice_.expires_at();
     const std::optional<std::string> namesake = board_.roll().NamesakeOf(now, *process_);

@@ -477,7 +477,7 @@ void GrpcConnection::OnSettings() {
   for (const auto& [id, call] : decltype(calls_)(calls_)) call->OnStart(now_);
 }
 
-void GrpcConnection::Push(GrpcCall& call) {
+[[gnu::noinline]] void GrpcConnection::Push(GrpcCall& call) {
   FlushSoon();
   if (std::exchange(call.responding_, true)) {
     nghttp2_session_resume_data(session_, call.id_);
@@ -511,7 +511,7 @@ void GrpcConnection::Reset(GrpcCall& call, uint32_t error) {
   FlushSoon();
 }
 
-void GrpcConnection::Account(GrpcCall& call) {
+inline void GrpcConnection::Account(GrpcCall& call) {
   held_ -= call.held_;
   call.held_ = call.output_.held() + call.deframer_.held() + (call.cancelled_ ? 0 : kCallBytes);
   held_ += call.held_;

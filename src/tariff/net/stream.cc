@@ -345,7 +345,11 @@ class TcpStream final : public Stream {
   }
 
   void FlushSoon() {
-    if (std::exchange(flush_due_, true)) return;
+    if (!flush_due_) DeferFlush();
+  }
+
+  [[gnu::noinline]] void DeferFlush() {
+    flush_due_ = true;
     loop_.Defer([this, alive = std::weak_ptr(alive_)] {
       if (!alive.expired()) Flush(alive);
     });
@@ -370,7 +374,7 @@ class TcpStream final : public Stream {
     if (finishing_ && Unsent() == 0) End("");
   }
 
-  void Seal() {
+  [[gnu::noinline]] void Seal() {
     Seal(plaintext_);
     plaintext_.clear();
   }

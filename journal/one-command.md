@@ -57,6 +57,7 @@ Real processes on one loaded 32-core machine, with two hosts, a deadline of 300 
 | from the third server's start until all three vote | 6.3 to 7.1 s; none of 4,779 requests failed |
 | each server killed in turn, and started again | none of 12,599 requests to the other two failed; it served again within 0.3 s |
 | the same with SIGTERM | none of 20,066 |
+| each paused in turn, in one run with 24 hosts and no cap | none of 2,174; a host joined within 2 s meanwhile |
 | an idle server of three, without its store member | 43 MB, 13 threads, and 5 to 6% of a core |
 
 Twelve more runs killed servers at random, three times while the fleet grew and three times after a voter was revoked. Each ended with the right voters and every acknowledged change.

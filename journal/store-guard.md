@@ -128,3 +128,17 @@ stand-in, a fleet that was not ready after 120 s now starts and stores a change 
 Doubling still threw away the first try. On three overloaded cores, guards stopped a generation that had elected a leader and begun to serve, which cost
 7 s. But we know when an election can be stuck: only former identities can outvote a running majority, and a new generation has none. So the doubling is
 gone. The short wait applies where a rejoin may be under way, and a long one everywhere else.
+
+## The list of members that etcd 3.6 believes
+
+etcd keeps its members twice: with its log, which 3.4 and 3.5 believe, and in its database, which 3.6 believes. The guard spoils the second in two ways. A restore by 3.4 keeps the seed's private member,
+so a store of three lists four. And before 3.5.20 a promotion is not recorded, so each member that has rejoined stays a learner there. etcd's own notes name both as causes of a failed upgrade, and say that 3.5.26 mends the list.
+
+| option | verdict |
+| --- | --- |
+| Refuse 3.6. | A store that was made on it is sound, and could no longer be opened. |
+| Refuse 3.4 and early 3.5. | They never read that list, and are what Debian ships. |
+| Rewrite the list in the seed. | It would not help existing stores, or the learners, and the way to 3.6 passes 3.5 anyway. |
+| **Start no 3.6 on a database with such a list.** | The guard already reads every page. A member gets a database from its own disk or from the leader, so it checks both. |
+
+This is tested with real databases of 3.4.23, and with that release playing the part of 3.6. No 3.5 or 3.6 was at hand.

@@ -158,3 +158,11 @@ def test_a_fleet_runs_under_a_prefix_of_a_shared_etcd_with_a_companys_certificat
 
     wait_for(lambda: sum("/history/" in key for key in keys()) == 256, "the history to be trimmed")
     assert all(key.startswith("/ranking/tariff/") for key in keys())
+
+    sh(f"{ctl} role revoke-permission ranking --prefix /ranking/")
+    own.await_log("coordinator", "denies this coordinator access: etcdserver: permission denied")
+    wait_for(lambda: "STORE (etcdserver: permission denied)" in own.run("status").stdout, "status to say so")
+    assert "permission denied" in own.run("budget", "0.6", "--timeout", "2").stderr
+    sh(f"{ctl} role grant-permission ranking --prefix readwrite /ranking/")
+    wait_for(lambda: "permission denied" not in own.run("status").stdout, "the denial to end")
+    own.tariff("budget", "0.7")

@@ -198,14 +198,45 @@ def test_recovery_goes_on_from_the_database_if_etcd_cannot_replay_the_log(fleet,
     assert "must be kept" in [change["reason"] for change in fleet.history()]
 
 
-def test_etcd_3_6_is_given_its_own_tool_and_flags(fleet, stand_in):
-    """The installed release plays the part of 3.6."""
+def play_etcd_3_6(stand_in):
+    """The installed release plays the part."""
     stand_in("etcdctl", "exit 1")
     stand_in("etcdutl", f'exec {ETCDCTL} "$@"')
     stand_in("etcd", f"""[[ $1 == --version ]] && echo etcd Version: 3.6.4 && exit
         [[ $* == *--experimental* ]] && exit 1
         flags=("${{@/--peer-skip/--experimental-peer-skip}}")
         exec {ETCD} "${{flags[@]/--watch-progress/--experimental-watch-progress}}" """)
+
+
+def test_etcd_3_6_is_not_started_on_a_stale_list_of_members(fleet, stand_in):
+    """A store that etcd 3.4 has made lists the seed's private member."""
+    if " 3.4." not in subprocess.check_output([ETCD, "--version"], text=True):
+        pytest.skip("needs etcd 3.4")
+    addresses = [f"{fleet.ip}:{7430 + 10 * number}" for number in range(3)]
+
+    def member(number):
+        place = ["--listen", addresses[number], "--data", fleet.folder / f"data{number}"]
+        return "store", "run", *place, "--members", ",".join(addresses)
+
+    for number in range(3):
+        fleet.start(f"member{number}", *member(number), "--new")
+    for number in range(3):
+        fleet.await_log(f"member{number}", "ready\n")
+    # Time for etcd to flush its database, and for the guards' first check of it.
+    time.sleep(3)
+    fleet.stop("member2")
+    play_etcd_3_6(stand_in)
+    result = fleet.run(*member(2))
+    assert result.returncode != 0 and "First run every member on etcd 3.5.26" in result.stderr
+
+    shutil.rmtree(fleet.folder / "data2")
+    fleet.start("member2", *member(2))
+    fleet.await_log("member2", "First run every member on etcd 3.5.26")
+    assert not list((fleet.folder / "data2").glob("copy-*"))
+
+
+def test_etcd_3_6_is_given_its_own_tool_and_flags(fleet, stand_in):
+    play_etcd_3_6(stand_in)
     fleet.start_store("--new")
     fleet.start_coordinator("--policy", POLICY)
     assert "Stored as version" in fleet.tariff("budget", 0.5)

@@ -12,6 +12,23 @@ namespace {
 
 constexpr uint64_t kLeap = 1 << 20;
 
+TEST(Members, AreStaleIfEtcd36WouldMeetAPhantomOrAFalseLearner) {
+  const auto stale = [](const std::string& release, const std::string& second) {
+    return TakeStock({.values = {},
+                      .members = {R"({"id":1,"peerURLs":["https://a:1"]})", second},
+                      .release = release})
+        .stale_members();
+  };
+  const std::string learner = R"({"id":2,"peerURLs":["https://b:1"],"isLearner":true})";
+  EXPECT_FALSE(stale("3.5.0", R"({"id":2,"peerURLs":["https://b:1"]})"));
+  EXPECT_FALSE(stale("3.5.0", R"({"id":2,"peerURLs":["unixs://retired-1-2:0"]})"));
+  EXPECT_FALSE(stale("3.6.0", learner));
+  EXPECT_TRUE(stale("3.5.0", learner));
+  EXPECT_TRUE(stale("3.5.0", R"({"id":2,"peerURLs":["https://a:1"]})"));
+  EXPECT_TRUE(stale("3.4.0", R"({"id":2,"peerURLs":["unix://peer:0"]})"));
+  EXPECT_TRUE(stale("3.4.0", "{"));
+}
+
 // Whether versions are sealed, as they are from release 0.2.0 on.
 class EarlierStore : public testing::TestWithParam<bool> {
  protected:

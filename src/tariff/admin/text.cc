@@ -66,7 +66,10 @@ std::string DescribePressure(const Status::Region& region) {
 }
 
 std::string Obstacle(const Status& status) {
-  if (!status.reaches_store()) return "; it CANNOT REACH THE STORE";
+  if (!status.reaches_store()) {
+    const std::string& cause = status.store_write_error();
+    return "; it CANNOT REACH THE STORE" + (cause.empty() ? "" : " (" + cause + ")");
+  }
   if (status.store_behind()) return "; THE STORE HAS LOST VERSIONS, and " + status.store_awaits();
   if (!status.store_write_error().empty())
     return "; THE STORE TAKES NO WRITES (" + status.store_write_error() + ")";

@@ -133,6 +133,7 @@ void StoreLink::StartRead(Time now) {
   (store_.*ask)([this, known = known_ ? known_->version() : Version{}, rivals = rivals_,
                  readers = std::exchange(waiting_, {})](Time at, absl::StatusOr<SnapshotPtr> read) {
     --reading_;
+    denial_ = absl::IsPermissionDenied(read.status()) ? std::string(read.status().message()) : "";
     if (read.ok()) {
       answered_at_ = at;
       found_ = IdOf(*read);

@@ -68,8 +68,8 @@ class StoreLink {
   uint64_t Identity(Time now) const;
   bool Reachable(Time now) const;
   // Why its last write failed, if the store answered reads meanwhile, as one that is full does. Empty once a
-  // later version is known.
-  const std::string& write_error() const { return write_error_; }
+  // later version is known. Or else the words with which the store denied its last read.
+  const std::string& write_error() const { return denial_.empty() ? write_error_ : denial_; }
   bool EverReached() const { return reached_at_ != kLongAgo; }
   // What the last read found, if it started after a version was known and still found less, another of
   // that number, or a fork, or else did not cover a rival: the store has lost versions, or has never had
@@ -120,6 +120,7 @@ class StoreLink {
   std::optional<uint64_t> stored_fleet_;
   bool renewing_ = false;
   std::string write_error_;
+  std::string denial_;
   Version disowned_{};
   uint64_t writes_ = 0;
   std::vector<Reader> waiting_;

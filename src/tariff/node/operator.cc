@@ -82,8 +82,8 @@ absl::StatusOr<wire::AdminResponse> Operator::Ask(const wire::AdminRequest& requ
       cut_off_view = *std::move(response);
     } else if (turned_down) {
       refused = response.status();
-    } else if (!sent || !used.empty()) {
-      // What a coordinator said tells more than that the rest are out of reach.
+    } else if (!sent || (!used.empty() && Clock::now() < deadline)) {
+      // What a coordinator said tells more than that the rest are out of reach, or that time is up.
       failure = response.status();
     }
     sent = sent || (!used.empty() && !turned_down);

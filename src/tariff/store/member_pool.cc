@@ -1,8 +1,12 @@
 #include "tariff/store/member_pool.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <numeric>
 
+#include "absl/strings/match.h"
+#include "absl/strings/str_cat.h"
 #include "tariff/store/backup_challenge.h"
 #include "tariff/store/schema.h"
 
@@ -20,6 +24,15 @@ constexpr Duration kCalmProbes = 10s;
 constexpr Duration kRetryAfter = 100ms;
 // Members report a watch's progress twice a second. This also covers a handshake across an ocean.
 constexpr Duration kWatchSilence = 1500ms;
+
+absl::Status Unavailable(absl::string_view cause) {
+  return absl::UnavailableError(absl::StrCat("the store is unavailable: ", cause));
+}
+
+// A certificate without a name is an invalid argument to etcd.
+bool IsDenial(const absl::Status& status) {
+  return absl::IsPermissionDenied(status) || absl::StrContains(status.message(), "user name is empty");
+}
 
 }  // namespace
 
@@ -80,12 +93,14 @@ void MemberPool::Turn() {
     if (ProbeAt(member) <= now) Probe(member);
     wake = std::min({wake, member.watch_at, ProbeAt(member)});
   }
+  // Waiting would not help, and a command would time out before it heard why.
+  const bool denied = std::ranges::none_of(members_, &Member::watched) &&
+                      std::ranges::any_of(members_, IsDenial, &Member::trouble);
   for (const QuestionPtr& question : questions_) {
     if (question->settled) continue;
-    if (question->deadline <= now) {
+    if (question->deadline <= now || (denied && !question->last_asked)) {
       question->settled = true;
-      const std::string& cause = question->last_asked ? question->last_error : members_.front().trouble;
-      question->fail(absl::UnavailableError("the store is unavailable: " + cause));
+      question->fail(question->last_asked ? Unavailable(question->last_error) : WhyNoneServes());
       continue;
     }
     if (question->try_at <= now) Try(now, question);
@@ -94,6 +109,13 @@ void MemberPool::Turn() {
   questions_.remove_if([](const QuestionPtr& question) { return question->settled; });
   rpc_.Poll(wake - now);
   for (size_t member = 0; member < members_.size(); ++member) serves_[member] = members_[member].watched;
+}
+
+// A denial is the likelier cause, since all members would give it if they were up.
+absl::Status MemberPool::WhyNoneServes() const {
+  const auto denying = std::ranges::find_if(members_, IsDenial, &Member::trouble);
+  if (denying == members_.end()) return Unavailable(members_.front().trouble.message());
+  return absl::PermissionDeniedError(denying->trouble.message());
 }
 
 // One member's trouble may move the leader, and so change which of them is quickest.
@@ -149,13 +171,18 @@ void MemberPool::Poll(Member& member) {
 
 void MemberPool::OnServing(Member& member) {
   member.watched = true;
+  member.trouble = Member().trouble;
   for (const QuestionPtr& question : questions_) {
     if (question->try_at == kNever) question->try_at = kLongAgo;
   }
 }
 
 void MemberPool::OnLost(Member& member, const absl::Status& why) {
-  member.trouble = std::string(why.message());
+  if (std::exchange(member.trouble, why) != why && IsDenial(why)) {
+    spdlog::error(
+        "{} denies this coordinator access: {}. Its user needs to read and write under --store-prefix",
+        member.url, std::string(why.message()));
+  }
   if (member.watched) Doubt(member, kCallLimit);
   member.watched = false;
   member.watch_at = Now() + 2 * kRetryAfter;

@@ -71,7 +71,7 @@ class MemberPool {
   struct Member {
     std::string url;
     // Why its watch last ended.
-    std::string trouble = "no member answered";
+    absl::Status trouble = absl::UnavailableError("no member answered");
     bool watched = false;
     bool missed_read = false;
     // Of a shared etcd: the last version that it has shown.
@@ -102,6 +102,7 @@ class MemberPool {
   void Add(const QuestionPtr& question);
   void Try(Time now, const QuestionPtr& question);
   bool Settles(Question& question, int member, const absl::Status& status);
+  absl::Status WhyNoneServes() const;
   void Doubt(Member& member, Duration latency);
   Time ProbeAt(const Member& member) const;
   void Probe(Member& member);

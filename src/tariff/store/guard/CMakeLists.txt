@@ -1,2 +1,4 @@
 tariff_library(tariff_store_guard tariff_store tariff_disk)
+find_package(nlohmann_json REQUIRED)
+target_link_libraries(tariff_store_guard PRIVATE nlohmann_json::nlohmann_json)
 tariff_grpc_service(tariff_store_guard tariff/wire/guard)

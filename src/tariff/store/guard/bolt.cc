@@ -193,6 +193,11 @@ Keyspace ReadKeyspace(std::string_view file) {
   };
   const auto on_setting = [&](std::string_view name, std::string_view value, bool is_bucket) {
     keys.used |= name == "scheduledCompactRev" && MainOf(value) > 1;
+    if (name == "clusterVersion") keys.release = value;
+    return !is_bucket;
+  };
+  const auto on_member = [&](std::string_view /*id*/, std::string_view member, bool is_bucket) {
+    keys.members.emplace_back(member);
     return !is_bucket;
   };
   const std::optional<Meta> meta = NewestMeta(file);
@@ -201,6 +206,7 @@ Keyspace ReadKeyspace(std::string_view file) {
   bool has_records = false;
   const auto on_bucket = [&](std::string_view name, std::string_view bucket, bool is_bucket) {
     has_records |= name == "key";
+    if (name == "members") return tree.WalkBucket(bucket, on_member) && is_bucket;
     // The other buckets are etcd's own. It copies them to every member, and dies or hangs on a bad one.
     return tree.WalkBucket(bucket, name == "key" ? Tree::Visit(on_record) : on_setting) && is_bucket;
   };

@@ -36,6 +36,11 @@ constexpr Duration kDoubtLasts = 5s;
 // Time for a leader to hand over.
 constexpr Duration kGrace = 2s;
 
+constexpr const char* kStaleMembers =
+    "the store's database has a stale list of members, which etcd 3.6 would believe. First run every member "
+    "on "
+    "etcd 3.5.26 or a later 3.5, which mends it";
+
 wire::Uptime ReadUptime() {
   wire::Uptime uptime;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> *uptime.mutable_boot();
@@ -76,6 +81,8 @@ class Guard {
     if (!release.ok()) return release.status();
     options_.etcd_release = *release;
     Stop();
+    if (ReadsMembersFromDatabase(*release) && !copies_.empty() && copies_.back().holdings.stale_members())
+      return absl::FailedPreconditionError(kStaleMembers);
     while (fatal_.ok() && !stopping()) {
       Observe();
       Supervise();
@@ -153,6 +160,7 @@ class Guard {
     if (!found || (learns && found->harm() == Holdings::NONE && found->version() < joined_at_)) return;
     running_->holdings = *found;
     self_.set_harm(found->harm());
+    self_.set_stale_members(found->stale_members());
     if (learns) caught_up_at_ = Now();
     view_.caught_up = true;
     if (self_.phase() != Report::VOTING || !running_->sound()) return;
@@ -170,6 +178,11 @@ class Guard {
     view_.roster.reset();
     if (NeedsRoster(view_)) ReadRoster();
     Action action = Decide(view_);
+    // A learner is sent the leader's database.
+    if (action.kind == Action::kAddLearner && ReadsMembersFromDatabase(options_.etcd_release) &&
+        Sponsor(view_)->stale_members()) {
+      action = {.kind = Action::kWait, .note = kStaleMembers};
+    }
     if (action.note.empty() && lookout_.Alarmed())
       action.note = "the quota is full, so nothing is stored; making room";
     const std::string complaint = self_.quorum() ? "" : lookout_.Complaint();
@@ -363,6 +376,7 @@ class Guard {
     view_.caught_up = false;
     caught_up_at_.reset();
     self_.clear_harm();
+    self_.clear_stale_members();
     self_.clear_stale_trust();
     self_.clear_received();
     EndOffer();

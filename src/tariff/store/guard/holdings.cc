@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <fstream>
+#include <nlohmann/json.hpp>
+#include <set>
 
 #include <ranges>
 #include "absl/functional/function_ref.h"
@@ -92,11 +94,26 @@ bool Differ(const Holdings& a, const Holdings& b) {
          });
 }
 
+// Release 3.4 leaves a seed's private member there, and 3.5 before 3.5.20 records no promotion. A learner may
+// also be a true one, which passes.
+bool HasStaleMembers(const Keyspace& keys) {
+  if (!keys.release.starts_with("3.4.") && !keys.release.starts_with("3.5.")) return false;
+  std::set<std::string> addresses;
+  return std::ranges::any_of(keys.members, [&](const std::string& text) {
+    auto member = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+    if (!member.is_object()) return true;
+    const std::string urls =
+        member["peerURLs"].dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    return member["isLearner"] == true || urls.starts_with(R"(["unix:)") || !addresses.insert(urls).second;
+  });
+}
+
 }  // namespace
 
 Holdings TakeStock(const Keyspace& keys) {
   const google::protobuf::LogSilencer of_bad_strings;
   Holdings holdings;
+  holdings.set_stale_members(HasStaleMembers(keys));
   bool sound = keys.whole;
   std::map<uint64_t, uint64_t> previous;
   for (const auto& [key, value] : keys.values) {

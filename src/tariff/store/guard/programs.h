@@ -13,6 +13,9 @@ absl::StatusOr<int> ParseEtcdRelease(std::string_view printed, bool alone);
 // The program that restores snapshots for etcd 3.N.
 constexpr const char* RestoreTool(int release) { return release >= 6 ? "etcdutl" : "etcdctl"; }
 
+// Earlier releases read them from their log and its snapshots.
+constexpr bool ReadsMembersFromDatabase(int release) { return release >= 6; }
+
 // The release of the etcd on the PATH, once it and its restore tool have been seen to run.
 absl::StatusOr<int> FindEtcd(int lock, bool alone);
 

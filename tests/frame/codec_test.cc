@@ -259,6 +259,15 @@ TEST(Measure, FindsABadByteAtAnyPlaceOfAText) {
   }
 }
 
+TEST(Write, UpToACallsPayloadLeavesOnlyThat) {
+  const std::string payload(70'000, 'p');
+  const Call call{.attempt = {.id = 7},
+                  .request = {.surface = "feed", .candidates = "some", .payload = payload}};
+  std::string whole(Measure(call).value(), 0);
+  Write(call, whole);
+  EXPECT_TRUE(WriteUpToPayload(call, whole.size()) + payload == whole);
+}
+
 TEST(Parse, NamesWhatIsWrong) {
   Reply reply;
   reply.load.emplace().pace.assign(kMaxScorers, 1);

@@ -387,6 +387,15 @@ TARIFF_PART(Request);
 TARIFF_PART(Answer);
 TARIFF_PART(Outcome);
 
+std::string WriteUpToPayload(Call call, size_t size) {
+  const auto count = static_cast<Count<kMaxBytes>>(std::exchange(call.request.payload, {}).size());
+  std::string start(size - count, 0);
+  Write(call, start);
+  // The last section's count ends the head.
+  std::memcpy(&start[HeadBytes(call) - sizeof count], &count, sizeof count);
+  return start;
+}
+
 absl::Status ParseAny(uint8_t type, std::string_view body, absl::FunctionRef<void(Any)> use) {
   const auto parse = [&]<class Frame>(std::type_identity<Frame> /*type*/) {
     Frame frame;

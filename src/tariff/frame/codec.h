@@ -25,6 +25,9 @@ absl::StatusOr<size_t> Measure(const Frame& frame);
 template <class Frame>
 void Write(const Frame& frame, std::span<char> body);
 
+// A call's body ends with its payload. This is all that comes before, if Measure gave `size`.
+std::string WriteUpToPayload(Call call, size_t size);
+
 // `frame` then views `body`. Its time does not depend on the size of lists or payloads. InvalidArgument, with
 // the cause, unless `body` is exactly one frame; `frame` must then not be used. Numbers are unchecked.
 template <class Frame>

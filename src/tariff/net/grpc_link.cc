@@ -46,6 +46,21 @@ bool WriteFixed(GrpcCall& call, const Frame& frame) {
   return true;
 }
 
+bool IsAllOf(const frame::Bulk& bulk, std::string_view payload) {
+  return bulk && bulk->size() == payload.size() && bulk.Holds(payload);
+}
+
+// The same for a call, whose large payload is sent from where it lies.
+bool WriteCall(GrpcCall& stream, const frame::Call& call) {
+  constexpr size_t kLargeBytes = 16 << 10;
+  const frame::Request& request = call.request;
+  if (request.payload.size() < kLargeBytes || !IsAllOf(request.bulk, request.payload))
+    return WriteFixed(stream, call);
+  const absl::StatusOr<size_t> size = frame::Measure(call);
+  if (size.ok()) stream.Write(kFrameMark + frame::WriteUpToPayload(call, *size), request.bulk);
+  return size.ok();
+}
+
 // Names the request, if the fault lies only in its text or its size.
 v1::RankResponse ErrorFor(std::string_view unparsable, const absl::Status& why) {
   google::protobuf::UnknownFieldSet fields;
@@ -115,8 +130,7 @@ class ServedCall : public Link, public GrpcCall, public std::enable_shared_from_
     // Copying a long payload would hold up the thread's other requests.
     constexpr size_t kLongBytes = 1 << 20;
     const std::optional<frame::Answer>& answer = response.outcome.answer;
-    if (answer && answer->payload.size() >= kLongBytes && answer->bulk &&
-        answer->bulk->size() == answer->payload.size() && answer->bulk.Holds(answer->payload)) {
+    if (answer && answer->payload.size() >= kLongBytes && IsAllOf(answer->bulk, answer->payload)) {
       frame::Response bare = response;
       bare.outcome.answer->payload = {};
       v1::RankResponse head;
@@ -474,7 +488,7 @@ class DialledCall final : public GrpcCall, public Link {
   // The gateway tells what is wrong with a request that is over a limit.
   void SendFrame(frame::AnyConst frame) override {
     const auto* call = std::get_if<const frame::Call*>(&frame);
-    if (call != nullptr && !(fixed_ && WriteFixed(*this, **call))) Send(frame::ToMessage(frame));
+    if (call != nullptr && !(fixed_ && WriteCall(*this, **call))) Send(frame::ToMessage(frame));
   }
 
   size_t Unsent() const override { return queued(); }

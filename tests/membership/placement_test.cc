@@ -152,5 +152,14 @@ TEST(Placement, APoolKeepsToOneShardForEveryEightOfItsHosts) {
   EXPECT_GT(of_all.size(), 4U);
 }
 
+TEST(Placement, DealsAFewFastNumberedHostsEvenly) {
+  for (const uint32_t hosts : {4U, 6U, 16U}) {
+    Region region{Names("matcher", hosts / 2), {{"east", hosts, hosts, hosts * kBaselinesInAShard}}, {}};
+    for (const std::string& name : Names("east/card/", hosts)) region.hosts.push_back({name, "east"});
+    const std::vector<std::string> choices = region.Choices();
+    for (const std::string& matcher : region.matchers) EXPECT_EQ(std::ranges::count(choices, matcher), 2);
+  }
+}
+
 }  // namespace
 }  // namespace tariff::membership

@@ -1,8 +1,10 @@
 #include "tariff/membership/placement.h"
 
 #include <algorithm>
+#include <charconv>
 #include <functional>
 #include <numeric>
+#include <optional>
 #include <utility>
 
 #include "tariff/economy/random.h"
@@ -12,6 +14,14 @@ namespace tariff::membership {
 namespace {
 
 uint64_t Score(uint64_t key, uint64_t candidate) { return Random::Mix(key ^ candidate); }
+
+// The last part of its name, if that is a number.
+std::optional<uint32_t> NumberOf(std::string_view host) {
+  host.remove_prefix(host.rfind('/') + 1);
+  uint32_t number = 0;
+  const auto [end, error] = std::from_chars(host.data(), host.data() + host.size(), number);
+  return error == std::errc() && end == host.data() + host.size() ? std::optional(number) : std::nullopt;
+}
 
 }  // namespace
 
@@ -46,6 +56,8 @@ Placement::Placement(std::span<const std::string> matchers, std::span<const Grou
       shards.emplace_back(static_cast<double>(group.hosts) / count, key);
     }
     hosts += group.hosts;
+    if (count > std::max(1U, group.hosts / kHostsInAShard) && group.scarcest == group.hosts)
+      in_turns_.insert(group.name);
   }
   if (matchers_.empty()) return;
   // The largest go first, while there is room for them.
@@ -71,6 +83,8 @@ uint64_t Placement::Key(std::string_view host, std::string_view group, Pool pool
   const uint64_t own = Hash({"host", host});
   const auto shards = shards_.find(group);
   if (shards == shards_.end()) return own;
+  if (const std::optional<uint32_t> number = NumberOf(host); number && in_turns_.contains(group))
+    return shards->second[*number % shards->second.size()];
   std::vector<uint64_t> open = shards->second;
   if (pool.hosts > 0) {
     std::ranges::sort(open, std::greater(), [&](uint64_t shard) { return Score(pool.key, shard); });

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <initializer_list>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -65,7 +66,8 @@ class Placement {
   Placement(std::span<const std::string> matchers, std::span<const Group> groups);
 
   // What stands for the host: its shard, or itself if `group` is none of the groups. A small pool keeps to
-  // a few shards, since hosts that are alone at their matchers must often queue.
+  // a few shards, since hosts that are alone at their matchers must often queue. Shards of a few fast hosts
+  // would be too uneven by chance, so there hosts with numbers take turns.
   uint64_t Key(std::string_view host, std::string_view group, Pool pool = {}) const;
   // All the matchers, by index, best first.
   std::vector<size_t> Order(uint64_t key) const;
@@ -76,6 +78,7 @@ class Placement {
   std::vector<uint64_t> matchers_;
   // By group.
   std::map<std::string, std::vector<uint64_t>, std::less<>> shards_;
+  std::set<std::string, std::less<>> in_turns_;
   std::map<uint64_t, Shard> homes_;
 };
 

@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 # The rest of a run's processor time goes to the lab's stand-ins for callers, models and the network.
-ROLES = ("gateway", "matcher", "host", "coordinator", "store")
+ROLES = ("gateway", "matcher", "router", "host", "coordinator", "store")
 
 
 def play(program: str, words: list[str], folder: Path) -> None:

@@ -28,11 +28,13 @@ WARMUP = 4
 PHASES = ("way in", "at host", "way back", "whole")
 
 
-def scenario(size: str, load: float, gateway_rate: int, trip_ms: int) -> tuple[str, int]:
+def scenario(size: str, load: float, routers: int, trip_ms: int) -> tuple[str, int]:
     regions, hosts, lanes = map(int, size.split("x"))
     rate = round(hosts * lanes * RATE_PER_LANE * load)
+    cell_hosts = -(-2 * hosts // routers)
     text = (f"seed = 41\nduration_s = {SECONDS}\nwarmup_s = {WARMUP}\ndeadline_ms = 50\n"
-            f"gateway_rate = {gateway_rate}\n[classes.card]\nlanes = {lanes}\n"
+            f"gateway_rate = 1000000\nmin_entry_routers = {routers}\ncell_hosts = {cell_hosts}\n"
+            f"[classes.card]\nlanes = {lanes}\n"
             "speed = { light = 40, medium = 40, large = 40, rerank = 40 }\n")
     for region in range(regions):
         trips = ", ".join(f"r{other} = {trip_ms}" for other in range(region + 1, regions))
@@ -60,7 +62,7 @@ def role_of(pid: int) -> str:
         return "caller"
     if words[0].endswith("tariff-host"):
         return "host"
-    return words[1] if words[1:2] in (["gateway"], ["matcher"]) else "other"
+    return words[1] if words[1:2] in (["gateway"], ["matcher"], ["router"]) else "other"
 
 
 def read_threads(root: int) -> dict[str, Thread]:
@@ -131,9 +133,9 @@ def describe_requests(folder: Path) -> list[str]:
             + ", ".join(f"{phase} {100 * count // len(slowest)}%" for phase, count in causes.most_common())]
 
 
-def play(program: str, path: Path, folder: Path) -> tuple[str, list[str]]:
+def play(program: str, path: Path, folder: Path, extra: list[str]) -> tuple[str, list[str]]:
     """Returns the stolen time, and what the threads did after the warm-up."""
-    command = [program, "lab", "run", str(path), "--out", str(folder)]
+    command = [program, "lab", "run", str(path), "--out", str(folder), *extra]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as run:
         assert run.stdout is not None
         said = []
@@ -156,16 +158,17 @@ def main() -> None:
     parser.add_argument("sizes", nargs="+")
     parser.add_argument("--program", default="build/bin/tariff")
     parser.add_argument("--load", type=float, default=1, help="multiplies the rate, and not the lanes")
-    parser.add_argument("--gateway-rate", type=int, default=50000, help="a gateway for each so many a second")
+    parser.add_argument("--routers", type=int, default=2, help="in each region; an even number")
+    parser.add_argument("--apart", action="store_true", help="run each router's gateway and matcher apart")
     parser.add_argument("--trip", type=int, default=0, help="ms between regions; 100 keeps requests at home")
     parser.add_argument("--table", action="store_true")
     flags = parser.parse_args()
     for size in flags.sizes:
         with tempfile.TemporaryDirectory() as scratch:
-            text, rate = scenario(size, flags.load, flags.gateway_rate, flags.trip)
+            text, rate = scenario(size, flags.load, flags.routers, flags.trip)
             path, folder = Path(scratch) / "one_machine.toml", Path(scratch) / "run"
             path.write_text(text)
-            stolen, threads = play(flags.program, path, folder)
+            stolen, threads = play(flags.program, path, folder, [] if flags.apart else ["--routers"])
             print(f"{size} {rate}/s stolen {stolen}: {describe(flags.program, folder)}", flush=True)
             if flags.table:
                 print("\n".join(threads + describe_requests(folder)), flush=True)

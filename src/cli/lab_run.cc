@@ -59,6 +59,8 @@ void AddLabRun(CLI::App& lab) {
   run.add_option("--out", options.out, "The folder for the run's files")->required();
   run.add_option("--dir", options.fleet.folder, "For logs, disks and ledgers, in place of OUT/fleet");
   run.add_option("--allocator", options.fleet.allocator, lab::DescribeAllocators());
+  run.add_flag("--routers", options.routers,
+               "Run each gateway with a matcher as one router; a fault of either hits both");
   AddFleetFlags(run, options.fleet, options.first_port);
 
   const std::string group = "On several machines, each with the same flags but --machine";

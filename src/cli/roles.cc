@@ -9,6 +9,7 @@
 #include "tariff/node/daemons/matcher.h"
 #include "tariff/node/daemons/proxy.h"
 #include "tariff/node/daemons/relay.h"
+#include "tariff/node/daemons/router.h"
 #include "tariff/node/flags.h"
 #include "tariff/node/gateway/run_gateway.h"
 
@@ -57,35 +58,60 @@ void AddProxy(CLI::App& app) {
   AddMemoryFlag(command, flags->memory_mb);
 }
 
+struct GatewayFlags : GatewayOptions {
+  std::string model = "none";
+  std::string world;
+  double noise = 0;
+
+  void AddTo(CLI::App& command, const lab::Parts& parts) {
+    make = std::cref(parts.gateway);
+    AddGatewayFlags(command, *this);
+    command.add_option("--model", model, "The value model; with none, estimates are the callers' or learned")
+        ->check(CLI::IsMember({"none", "fennel"}))
+        ->capture_default_str();
+    command.add_option("--world", world, "File of errors for Fennel's model to make, read again on SIGHUP")
+        ->type_name("FILE");
+    command.add_option("--estimate-noise", noise, "Sigma of a log-normal error for Fennel's model to make")
+        ->check(CLI::Range(0.0, 10.0));
+  }
+
+  absl::Status WithModel(Node& node, absl::FunctionRef<absl::Status(ValueModel*)> run) const {
+    if (model == "none") return run(nullptr);
+    fennel::ValueModel fennel(noise);
+    const auto watch =
+        fennel::WatchConditions(node.loop(), world, [&](const auto& now) { fennel.SetBias(now.bias); });
+    return watch.ok() ? run(&fennel) : watch.status();
+  }
+};
+
 void AddGateway(CLI::App& app, const lab::Parts& parts) {
-  struct Flags : GatewayOptions {
-    std::string model = "none";
-    std::string world;
-    double noise = 0;
+  const auto flags = std::make_shared<GatewayFlags>();
+  const auto run = [flags](Node& node, const NodeOptions&) {
+    return flags->WithModel(node, [&](ValueModel* model) { return RunGateway(node, *flags, model); });
   };
-  const auto flags = std::make_shared<Flags>();
-  flags->make = std::cref(parts.gateway);
-  CLI::App& command =
-      AddRole(app, "gateway", "Serve the public API, and route requests to matchers", Kind::kRouter,
-              [flags](Node& node, const NodeOptions&) {
-                if (flags->model == "none") return RunGateway(node, *flags, nullptr);
-                fennel::ValueModel model(flags->noise);
-                const auto watch = fennel::WatchConditions(node.loop(), flags->world,
-                                                           [&](const auto& now) { model.SetBias(now.bias); });
-                return watch.ok() ? RunGateway(node, *flags, &model) : watch.status();
-              });
-  AddGatewayFlags(command, *flags);
-  command
-      .add_option("--model", flags->model,
-                  "The value model; with none, estimates are the callers' or learned")
-      ->check(CLI::IsMember({"none", "fennel"}))
-      ->capture_default_str();
-  command
-      .add_option("--world", flags->world, "File of errors for Fennel's model to make, read again on SIGHUP")
+  flags->AddTo(
+      AddRole(app, "gateway", "Serve the public API, and route requests to matchers", Kind::kRouter, run),
+      parts);
+}
+
+// Those that a gateway's leave out. Where it has the same ones, these start with `prefix`.
+void AddMatcherFlags(CLI::App& command, const std::string& prefix, MatcherOptions& flags) {
+  command.add_option("--name", flags.role.name, "A name that no other matcher has; by default its address")
+      ->check(Utf8Text());
+  command.add_option("--cell", flags.role.cell, "A label to drain it by, or its cell in the policy")
+      ->check(Utf8Text());
+  command.add_option("--seat", flags.role.seat, "Which of that cell's two addresses is its own")
+      ->check(CLI::Range(0, 1))
+      ->needs("--cell")
+      ->each([&flags](const std::string&) { flags.seated = true; });
+  AddAddress(command, prefix + "listen", flags.listen, "Where to accept hosts and gateways")->required();
+  AddAddress(command, prefix + "advertise", flags.role.advertise,
+             "Where they reach it; by default " + prefix + "listen");
+  command.add_option("--decisions", flags.decisions, "Where to write sampled decisions, as JSON lines")
       ->type_name("FILE");
-  command
-      .add_option("--estimate-noise", flags->noise, "Sigma of a log-normal error for Fennel's model to make")
-      ->check(CLI::Range(0.0, 10.0));
+  command.add_option("--decisions-mb", flags.decisions_mb, "The most to keep of them")
+      ->check(CLI::Range(1, 1'000'000))
+      ->capture_default_str();
 }
 
 void AddMatcher(CLI::App& app, const lab::Parts& parts) {
@@ -95,22 +121,24 @@ void AddMatcher(CLI::App& app, const lab::Parts& parts) {
                               [flags](Node& node, const NodeOptions&) { return RunMatcher(node, *flags); });
   command.add_option("--region", flags->role.region, "Its region; by default its coordinators'")
       ->check(Utf8Text());
-  command.add_option("--name", flags->role.name, "A name that no other matcher has; by default its address")
-      ->check(Utf8Text());
-  command.add_option("--cell", flags->role.cell, "A label to drain it by, or its cell in the policy")
-      ->check(Utf8Text());
-  command.add_option("--seat", flags->role.seat, "Which of that cell's two addresses is its own")
-      ->check(CLI::Range(0, 1))
-      ->needs("--cell")
-      ->each([flags](const std::string&) { flags->seated = true; });
-  AddAddress(command, "--listen", flags->listen, "Where to accept hosts and gateways")->required();
-  AddAddress(command, "--advertise", flags->role.advertise, "Where they reach it; by default --listen");
   AddAddresses(command, "--coordinators", flags->role.coordinators, "Its region's coordinators")->required();
-  command.add_option("--decisions", flags->decisions, "Where to write sampled decisions, as JSON lines")
-      ->type_name("FILE");
-  command.add_option("--decisions-mb", flags->decisions_mb, "The most to keep of them")
-      ->check(CLI::Range(1, 1'000'000))
-      ->capture_default_str();
+  AddMatcherFlags(command, "--", *flags);
+}
+
+void AddRouter(CLI::App& app, const lab::Parts& parts) {
+  const auto gateway = std::make_shared<GatewayFlags>();
+  const auto matcher = std::make_shared<MatcherOptions>();
+  matcher->make = std::cref(parts.matcher);
+  const auto run = [gateway, matcher](Node& node, const NodeOptions&) {
+    matcher->role.region = gateway->role.region;
+    matcher->role.coordinators = gateway->role.coordinators;
+    return gateway->WithModel(node,
+                              [&](ValueModel* model) { return RunRouter(node, *gateway, *matcher, model); });
+  };
+  CLI::App& command =
+      AddRole(app, "router", "Be a gateway and a matcher in one, which saves a hop", Kind::kRouter, run);
+  gateway->AddTo(command, parts);
+  AddMatcherFlags(command, "--matcher-", *matcher);
 }
 
 void AddCoordinator(CLI::App& app, const lab::Parts& parts) {
@@ -171,6 +199,7 @@ void AddRoles(CLI::App& app) {
 void AddRoles(CLI::App& app, const lab::Parts& parts) {
   AddGateway(app, parts);
   AddMatcher(app, parts);
+  AddRouter(app, parts);
   AddCoordinator(app, parts);
   AddRelay(app);
 }

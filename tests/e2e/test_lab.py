@@ -71,6 +71,20 @@ def test_delays_cuts_and_clocks_are_real(tmp_path):
 
 
 @needs_namespaces
+def test_routers_serve_again_after_a_kill_and_a_pause(tmp_path):
+    events = """
+        { at_s = 2, do = "kill", role = "router", region = "east", fraction = 0.5, for_s = 1 },
+        { at_s = 5, do = "pause", role = "router", region = "east", fraction = 0.5, for_s = 1 }"""
+    run = play(tmp_path, TWO_REGIONS.format(events=events, rtt_ms=20), "--routers")
+    record = read_csv(run / "record.csv")
+    for start_s, end_s in [(1, 2), (4.2, 5), (7, 8)]:
+        assert {row["origin"] for row in answers(record, start_s, end_s)} == {"east", "west"}
+    assert {row["outcome"] for row in record} <= {"answered", "refused"}
+    roles = {row["role"] for row in read_csv(run / "costs.csv")}
+    assert "router" in roles and "gateway" not in roles
+
+
+@needs_namespaces
 def test_stalls_and_squeezes_are_real_and_wake_no_paused_process(tmp_path):
     events = """{ at_s = 0.5, do = "pause", fraction = 0.25, for_s = 7 },
                 { at_s = 1, do = "stall", length_ms = [400, 400], share = 0.9, for_s = 2 }"""

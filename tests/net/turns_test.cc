@@ -72,6 +72,22 @@ TEST_F(TurnsTest, AShortageOfCoresSpacesTurnsOutUntilItEndsButOneStallDoesNot) {
   EXPECT_GT(Settled(2000, 20).turns, 1400);
 }
 
+TEST_F(TurnsTest, AFullLoadWaitsBrieflyOnlyWhileItsThreadHasTimeAndACore) {
+  const auto longest_wait = [&](double rate, double ran, double waited) {
+    Settled(rate, 165);
+    for (int count = 0; count < 20; ++count)
+      turns_.CountSpareTime(FromMillis(100), FromMillis(100 * waited), FromMillis(100 * ran));
+    return Settled(rate, 165).longest_wait;
+  };
+  EXPECT_LE(longest_wait(100'000, 0.5, 0), kPeriod / 10);
+  EXPECT_GT(longest_wait(100'000, 0.9, 0), kPeriod * 0.9);
+  EXPECT_GT(longest_wait(100'000, 0.5, 0.1), kPeriod * 0.9);
+  // A kernel that does not count.
+  EXPECT_GT(longest_wait(100'000, 0, 0), kPeriod * 0.9);
+  longest_wait(100'000, 0.5, 0);
+  EXPECT_GT(longest_wait(24'000, 0.5, 0), kPeriod * 0.45);
+}
+
 TEST_F(TurnsTest, TimersWaitForTheNextTurnOnlyUnderAHeavyLoad) {
   Settled(20'000, 165);
   EXPECT_EQ(turns_.Postpone(turns_.next_at() - FromMillis(1)), turns_.next_at() - FromMillis(1));

@@ -51,7 +51,8 @@ Fleet::Fleet(Launch launch)
       paused_(processes_.size()),
       stalls_(processes_.size()) {
   for (NodeId id = 0; id < launch_.layout.size(); ++id) {
-    if (About(id).IsProcess() && launch_.placement.IsHere(id)) nodes_.push_back(id);
+    if (About(id).IsProcess() && launch_.placement.IsHere(id) && launch_.ProcessOf(id) == id)
+      nodes_.push_back(id);
   }
 }
 
@@ -196,21 +197,22 @@ absl::Status Fleet::Do(const Action& action, const Faults& faults) {
   }
   if (action.node < 0 || !launch_.placement.IsHere(action.node)) return absl::OkStatus();
   if (action.kind == Action::Kind::kSetSpeed) return Tell(action.node, faults);
+  const NodeId node = launch_.ProcessOf(action.node);
   if (action.kind == Action::Kind::kStart) {
     killed_.clear();
     if (action.replaced) ++launch_.layout.nodes[action.node].replacements;
-    LAB_TRY(SwapDisk(action.node, action.disk));
-    return Spawn(action.node, false);
+    LAB_TRY(SwapDisk(node, action.disk));
+    return pid(node) != 0 ? absl::OkStatus() : Spawn(node, false);
   }
   const std::scoped_lock lock(mutex_);
   if (action.kind == Action::Kind::kKill) {
     // It is waited for later, so that the other victims die at the same moment.
-    processes_[action.node].Signal(SIGKILL);
-    killed_.push_back(std::move(processes_[action.node]));
-    paused_[action.node] = false;
+    processes_[node].Signal(SIGKILL);
+    killed_.push_back(std::move(processes_[node]));
+    paused_[node] = false;
   } else if (action.kind == Action::Kind::kPause || action.kind == Action::Kind::kResume) {
-    paused_[action.node] = action.kind == Action::Kind::kPause;
-    StopOrContinue(action.node);
+    paused_[node] = action.kind == Action::Kind::kPause;
+    StopOrContinue(node);
   }
   return absl::OkStatus();
 }

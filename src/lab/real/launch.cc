@@ -61,6 +61,13 @@ void AddHost(const Launch& launch, NodeId id, Words& words) {
   words.Add("--ledger-mb", kLedgerMegabytes);
 }
 
+void AddMatcher(const Layout& layout, const Node& node, const std::string& prefix, Words& words) {
+  words.Add("--cell", layout.cells[node.cell].name);
+  words.Add("--name", node.OwnName());
+  words.Add(prefix + "advertise", node.address);
+  words.Add("--seat", node.number);
+}
+
 void AddParticulars(const Launch& launch, NodeId id, Words& words) {
   const Layout& layout = launch.layout;
   const Node& node = layout.nodes[id];
@@ -69,10 +76,7 @@ void AddParticulars(const Launch& launch, NodeId id, Words& words) {
   if (node.kind == Node::Kind::kHost) {
     AddHost(launch, id, words);
   } else if (node.kind == Node::Kind::kMatcher) {
-    words.Add("--cell", layout.cells[node.cell].name);
-    words.Add("--name", node.OwnName());
-    words.Add("--advertise", node.address);
-    words.Add("--seat", node.number);
+    AddMatcher(layout, node, "--", words);
   } else if (node.kind == Node::Kind::kGateway) {
     words.Add("--number", node.number);
     words.Add("--advertise", node.address);
@@ -81,6 +85,11 @@ void AddParticulars(const Launch& launch, NodeId id, Words& words) {
     words.Add("--estimate-noise", launch.scenario.estimate_noise);
     words.Add("--world", launch.World(id));
     if (!launch.options.plaintext) words.Add("--tls");
+    if (const std::optional<NodeId> matcher = launch.placement.sites[id].partner) {
+      AddMatcher(layout, layout.nodes[*matcher], "--matcher-", words);
+      words.Add("--matcher-listen", layout.nodes[*matcher].address);
+      words.Add("--threads", 1);
+    }
   } else if (node.kind == Node::Kind::kRelay) {
     words.Add("--name", node.name);
   } else {
@@ -117,7 +126,7 @@ std::vector<std::string> Launch::RankerCommand(NodeId host) const {
 std::vector<std::string> Launch::Command(NodeId id, bool first) const {
   const Node& node = layout.nodes[id];
   const Site& site = placement.sites[id];
-  const std::string role(KindName(node.kind));
+  const std::string role(site.partner ? "router" : KindName(node.kind));
   Words words{{TariffPath(), role}};
   if (node.kind == Node::Kind::kStore) {
     words.Add("run");

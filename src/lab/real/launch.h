@@ -42,6 +42,11 @@ struct Launch {
   // What the node is told of Fennel's world: a host's speed, or a gateway's bias.
   std::filesystem::path World(NodeId node) const { return File("world", node).concat(".toml"); }
 
+  // The node whose process runs this one.
+  NodeId ProcessOf(NodeId node) const {
+    return layout.nodes[node].kind == Node::Kind::kMatcher ? placement.sites[node].partner.value_or(node)
+                                                           : node;
+  }
   // The command that an operator would use. Only a store member's first differs from its later ones.
   std::vector<std::string> Command(NodeId id, bool first) const;
   // That of the gRPC ranker beside a host.

@@ -18,7 +18,7 @@ namespace tariff::lab {
 namespace {
 
 // What one thread sends with time to spare.
-constexpr double kShardRate = 90'000;
+constexpr double kShardRate = 200'000;
 constexpr int kStorePorts = 3;
 
 absl::StatusOr<std::string> Resolve(const std::string& name) {
@@ -203,6 +203,18 @@ Placement Place(const Scenario& scenario, const Layout& layout, std::vector<Mach
   for (const NodeId users : layout.users) sites[users].machine = self;
   for (Site& site : sites) site.ip = placement.machines[site.machine].ip;
   return placement;
+}
+
+void PairRouters(const Layout& layout, Placement& placement) {
+  for (int region = 0; region < std::ssize(layout.users); ++region) {
+    const std::vector<NodeId> gateways = layout.Find(Node::Kind::kGateway, region);
+    const std::vector<NodeId> matchers = layout.Find(Node::Kind::kMatcher, region);
+    for (size_t index = 0; index < std::min(gateways.size(), matchers.size()); ++index) {
+      placement.sites[matchers[index]] = placement.sites[gateways[index]];
+      placement.sites[matchers[index]].partner = gateways[index];
+      placement.sites[gateways[index]].partner = matchers[index];
+    }
+  }
 }
 
 absl::Status AssignPorts(int first_port, bool host_metrics, Placement& placement, Layout& layout) {

@@ -37,6 +37,8 @@ struct Site {
   int ports = 0;  // and how many in a row; the last is for metrics if `http` is set
   std::string http;
   Surroundings surroundings;
+  // Of a gateway and a matcher that are one router: the other. The process counts as the gateway's.
+  std::optional<NodeId> partner;
 };
 
 // One of the equal parts of a region's traffic. Each has a thread and a client of its own.
@@ -60,6 +62,10 @@ struct Placement {
 // with its owner; its standby goes to the next machine. A region's machines for callers, if it has any, send
 // all its load.
 Placement Place(const Scenario& scenario, const Layout& layout, std::vector<Machine> machines, int self);
+
+// Makes one router of each region's first gateway and first matcher, and so on while it has both. The matcher
+// moves to the gateway's machine and address.
+void PairRouters(const Layout& layout, Placement& placement);
 
 // Gives each site its ports, and each node its address. Hosts get a metrics port only if asked.
 absl::Status AssignPorts(int first_port, bool host_metrics, Placement& placement, Layout& layout);

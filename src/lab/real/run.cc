@@ -87,6 +87,7 @@ absl::Status Run::BuildNetwork() {
     if (!sandbox.ok()) return sandbox.status();
     sandbox_ = *std::move(sandbox);
   }
+  if (options_.routers) PairRouters(layout_, placement_);
   for (NodeId id = 0; id < layout_.size(); ++id) {
     layout_.nodes[id].machine = placement_.sites[id].machine;
     Surroundings& surroundings = placement_.sites[id].surroundings;

@@ -11,6 +11,8 @@ struct RunOptions {
   std::filesystem::path out;
   // Its folder is `out`/fleet unless set.
   FleetOptions fleet;
+  // See PairRouters.
+  bool routers = false;
   // From the first process's start to the last one's `ready`.
   Duration start_limit = std::chrono::seconds(120);
 

@@ -75,7 +75,8 @@ void Usage::Sample(Duration at) {
     }
     if (fleet_.pid(node) == 0) continue;
     const Node::Kind kind = fleet_.launch().layout.nodes[node].kind;
-    Role& role = roles_[std::string(KindName(kind))];
+    Role& role =
+        roles_[std::string(fleet_.launch().placement.sites[node].partner ? "router" : KindName(kind))];
     int64_t kb = 0;
     for (const pid_t pid :
          kind == Node::Kind::kStore ? WithChildren(fleet_.pid(node)) : std::vector{fleet_.pid(node)}) {
@@ -102,9 +103,8 @@ void Usage::Sample(Duration at) {
 
 Duration Usage::OfRequestPath() const {
   Duration used{};
-  for (const Node::Kind kind : {Node::Kind::kGateway, Node::Kind::kMatcher, Node::Kind::kHost}) {
-    if (const auto role = roles_.find(std::string(KindName(kind))); role != roles_.end())
-      used += role->second.cpu;
+  for (const char* name : {"gateway", "matcher", "router", "host"}) {
+    if (const auto role = roles_.find(name); role != roles_.end()) used += role->second.cpu;
   }
   return used;
 }

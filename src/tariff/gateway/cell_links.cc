@@ -151,6 +151,9 @@ std::vector<CellLinks::Link> CellLinks::links() const {
     std::map<std::string, float> parts = Parts(region.aperture, region.subset);
     for (const auto& [name, heir] : region.heirs) parts[name] = std::max(parts[name], heir.part);
     const int index = snapshot_->FindRegion(region_name).value_or(0);
+    for (const membership::Member& matcher : region.matchers) {
+      if (index == home_ && matcher.address == own_) parts.try_emplace(matcher.name, kOverflowPart);
+    }
     if ((snapshot_->pipelines().by_pools() || keyed_) &&
         snapshot_->RoundTrip(home_, index) < snapshot_->deadline()) {
       for (const auto& [name, cell] : region.cells) parts.try_emplace(name, kUnfedPart);

@@ -31,7 +31,8 @@ class CellLinks {
     bool expected = true;
   };
 
-  explicit CellLinks(uint64_t seed) : seed_(seed) {}
+  // `own` is as `GatewayConfig::own_matcher`.
+  explicit CellLinks(uint64_t seed, std::string own = "") : seed_(seed), own_(std::move(own)) {}
 
   void Adopt(const SnapshotPtr& snapshot, const MatcherDirectory& directory, int home, RingPlace place);
   // Call it after Adopt, and a few times a second. Returns whether links() may have changed.
@@ -82,6 +83,7 @@ class CellLinks {
   bool FindHeirs(Time now, Subset::Works has_own_hosts, Subset::Works answers, Region& region) const;
 
   uint64_t seed_;
+  std::string own_;
   SnapshotPtr snapshot_;
   int home_ = 0;
   RingPlace place_;

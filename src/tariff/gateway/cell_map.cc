@@ -157,6 +157,7 @@ void CellMap::Refresh(Time now) {
   desperate_ = serving_ == 0;
   if (desperate_) serving_ = Weigh(true);
   if (holders_.needed()) PlaceHolders();
+  if (!own_address_.empty()) FindOwn();
   cut_off_ = false;
   nearest_ = calm_ = Duration::max();
   farthest_ = {};
@@ -173,6 +174,30 @@ void CellMap::Refresh(Time now) {
   }
   any_unsteady_ = std::ranges::any_of(regions_, &Region::few_unsteady);
   time_to_room_ = Strained(now) ? FindRoom() : Duration{};
+}
+
+void CellMap::FindOwn() {
+  own_ = nullptr;
+  if (regions_.empty()) return;
+  const std::vector<Cell>& cells = regions_[home_].cells;
+  OwnMatcher::Load load;
+  double rate = 0;
+  double size = 0;
+  double own_size = 0;
+  for (float before = 0; const Cell& cell : cells) {
+    const float weight = cell.cumulative_weight - std::exchange(before, cell.cumulative_weight);
+    if (cell.active == nullptr) continue;
+    const double leaned = cell.capacity() * cell.lean.latest();
+    rate += cell.active->beat.cell().turnout();
+    size += leaned;
+    if (cell.active != cell.matchers[0] || cell.active->address != own_address_ || !cell.steady) continue;
+    own_ = cell.active;
+    own_size = leaned;
+    load = {.rate = own_->beat.cell().turnout(), .drawn = weight / cells.back().cumulative_weight};
+  }
+  if (own_ == nullptr) return;
+  load.fair = rate * own_size / size;
+  keeping_.Follow(now_, load);
 }
 
 void CellMap::PlaceHolders() {
@@ -320,6 +345,7 @@ RegionSet CellMap::FindWithin(Duration round_trip) const {
 }
 
 Peer* CellMap::PickByCapacity(int region, bool wants_steady) {
+  if (own_ != nullptr && region == home_ && keeping_.Keeps()) return own_;
   const std::vector<Cell>& cells = regions_[region].cells;
   const auto weight =
       regions_[region].few_unsteady && wants_steady ? &Cell::steady_weight : &Cell::cumulative_weight;

@@ -9,6 +9,7 @@
 #include "tariff/gateway/cell_links.h"
 #include "tariff/gateway/holders.h"
 #include "tariff/gateway/lean.h"
+#include "tariff/gateway/own_matcher.h"
 #include "tariff/gateway/reopening.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/routing.h"
@@ -27,9 +28,13 @@ class CellMap {
     Holders::Product* product = nullptr;
   };
 
-  // `peers` are the gateway's, and outlive it.
-  CellMap(const std::vector<Peer*>& peers, uint64_t seed)
-      : peers_(peers), picks_(seed), random_(seed), holders_(seed + Random::kGolden) {}
+  // `peers` are the gateway's, and outlive it. `own` is as `GatewayConfig::own_matcher`.
+  CellMap(const std::vector<Peer*>& peers, uint64_t seed, std::string own = "")
+      : peers_(peers),
+        own_address_(std::move(own)),
+        picks_(seed),
+        random_(seed),
+        holders_(seed + Random::kGolden) {}
 
   // Returns the addresses of the matchers to link to.
   std::vector<std::string> Adopt(const SnapshotPtr& snapshot, int home,
@@ -59,6 +64,8 @@ class CellMap {
   }
 
   int home() const { return home_; }
+  // Requests so far, for the matcher in its thread.
+  uint64_t kept() const { return keeping_.kept(); }
   // Whether a matcher of the cell of that name takes work, or is gathering its hosts.
   bool Works(const std::string& cell) const;
   // Whether that is not merely its standby.
@@ -181,11 +188,16 @@ class CellMap {
   // Returns the regions that serve.
   RegionSet Weigh(bool desperate);
   void Weigh(Region& region);
+  void FindOwn();
   // The share of the region's traffic that is due to cells that serve.
   float Present(const Region& region) const;
   Duration Score(const Peer& matcher) const { return matcher.Score(now_, rhythm_); }
 
   const std::vector<Peer*>& peers_;
+  std::string own_address_;
+  // Null unless that matcher serves hosts of its own, and is steady.
+  Peer* own_ = nullptr;
+  OwnMatcher keeping_;
   SnapshotPtr snapshot_;
   std::vector<Region> regions_;
   std::vector<Reopening> reopenings_;  // by region

@@ -44,8 +44,8 @@ class Gateway final : public RouterRole {
         estimators_(model, config_.seed + 3),
         router_(config_.make_router(config_.seed + 1)),
         siblings_(config_.number, config_.advertise, config_.seed + 5),
-        links_(config_.seed + 6),
-        cells_(peers(), config_.seed + 2),
+        links_(config_.seed + 6, config_.own_matcher),
+        cells_(peers(), config_.seed + 2, config_.own_matcher),
         streams_(network),
         reports_(estimators_, streams_),
         calls_({*this, cells_, *router_, streams_, estimators_, tally_, warm_}, config_.region,
@@ -404,6 +404,10 @@ void Gateway::Collect(MetricSink& sink) const {
   tally_.Collect(sink);
   calls_.usage().Collect(sink);
   estimators_.Collect(sink);
+  if (!config_.own_matcher.empty()) {
+    sink.Counter("tariff_gateway_kept_total", "Requests that a router kept for its own matcher.",
+                 static_cast<double>(cells_.kept()));
+  }
   sink.Counter("tariff_gateway_retries_total", "Requests sent to another matcher.",
                static_cast<double>(calls_.dispatcher().resends()));
   for (int region = 0; home_ && region < snapshot()->policy().regions_size(); ++region)

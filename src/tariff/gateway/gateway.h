@@ -33,6 +33,8 @@ struct GatewayConfig {
   uint32_t thread = 0;
   // If set, it is called now and then, and says whether it has changed `coordinators`.
   std::function<bool(std::vector<std::string>& coordinators)> update_coordinators{};
+  // HOST:PORT of a matcher in its own thread, to which work is cheaper to send. May be empty.
+  std::string own_matcher{};
 };
 
 // Takes requests on links with a client's credential, estimates them, and routes them to a cell. Each gets

@@ -21,9 +21,10 @@ class Lean {
     // The first price after an absence says little.
     const double seconds = std::min(Seconds(now - std::exchange(at_, now)), 1.0);
     mean_gap_ += (gap - mean_gap_) * static_cast<float>(seconds / kMeanSeconds);
-    return std::clamp(std::exp(kQuickPower * gap + kSlowPower * mean_gap_), 1 / kMost, kMost);
+    return latest_ = std::clamp(std::exp(kQuickPower * gap + kSlowPower * mean_gap_), 1 / kMost, kMost);
   }
 
+  float latest() const { return latest_; }
   // Its slow part alone, on which gateways agree.
   float lasting() const { return std::clamp(std::exp(kSlowPower * mean_gap_), 1 / kMost, kMost); }
 
@@ -36,6 +37,7 @@ class Lean {
 
   Time at_ = kLongAgo;
   float mean_gap_ = 0;
+  float latest_ = 1;
 };
 
 }  // namespace tariff

@@ -147,7 +147,7 @@ void Scheduler::Admit(Time now, JobPtr owned, bool may_bounce, bool trial) {
   const float load = Faded(baseline_load_, now - baseline_at_);
   busy_ = load * Millis(WritePeriod(deadline_)) > kBusyRequests * typical_baseline_.amount;
   jobs_.UseRunningSums(busy_);
-  job.Arrive(now, busy_);
+  job.Arrive(now, busy_, brevity_);
   jobs_.Add(std::move(owned));
   if (const std::optional<Ledger::Refusal> why = Misfit(now, job, may_bounce)) {
     Refuse(now, job, *why);

@@ -560,6 +560,7 @@ void HostRole::OnTick(Time now) {
   if (now >= catching_up_->NextWake()) TakeVersion(now);
   matchers_.OnWake(now);
   allowance_->OnWake(now);
+  scheduler_.SetBrevity(network().Brevity());
   // An answer that is ready does for a pulse.
   if (now >= std::min(scheduler_.NextWake(), NextPulse())) scheduler_.Advance(now);
   if (scheduler_.lanes().wishes()) allowance_->AskForLonger(now);

@@ -52,6 +52,8 @@ class Scheduler {
   void SetTerms(Time now, Duration deadline, Duration shortest, Price floor);
   // A few times a second.
   void AgePace(Time now, Pace& pace);
+  // As in Network.
+  void SetBrevity(float brevity) { brevity_ = brevity; }
   void SetCellPrice(Price price, float horizon) {
     cell_price_ = price;
     horizon_ = horizon;
@@ -231,6 +233,7 @@ class Scheduler {
   uint64_t write_ = 0;
   // Several requests come in each period of writes, so answers wait for each other.
   bool busy_ = false;
+  float brevity_ = 1;
   bool hung_ = false;
   Time revived_at_ = kLongAgo;
   Totals totals_;

@@ -9,17 +9,19 @@ namespace tariff {
 
 // A busy host writes this often. Replies carry the load that a matcher places work by, so a longer period
 // costs share, and saves little more.
-constexpr Duration WritePeriod(Duration deadline) {
-  return std::min(Rhythm::For(deadline).pulse, FromMillis(4));
+constexpr Duration WritePeriod(Duration deadline, float brevity = 1) {
+  return std::chrono::duration_cast<Duration>(std::min(Rhythm::For(deadline).pulse, FromMillis(4)) *
+                                              double{brevity});
 }
 
 // What is fixed when a job arrives.
 struct WriteTimes {
   WriteTimes() = default;
   // A `busy` host has several requests in each period of writes. `deadline` is the product's.
-  WriteTimes(Time arrived, Time baseline_due, Duration deadline, bool busy)
+  // `brevity` is as in Network.
+  WriteTimes(Time arrived, Time baseline_due, Duration deadline, bool busy, float brevity)
       : pulse(Rhythm::For(deadline).pulse),
-        period(busy ? WritePeriod(deadline) : Duration::zero()),
+        period(busy ? WritePeriod(deadline, brevity) : Duration::zero()),
         young(baseline_due - arrived >= deadline * 3 / 5),
         baseline_by(young ? arrived + pulse : arrived) {}
 

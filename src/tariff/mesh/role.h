@@ -58,6 +58,9 @@ class Network {
   // Of a message's wait that ends `now`: the part in which this thread was running or waiting for a core. The
   // rest was a stall, or the network's. Where that is not known, all of it.
   virtual Duration CoreWait(Time /*now*/, Duration waited) { return waited; }
+  // The share of their usual length that waits to share a write should have. It is below 1 while the thread
+  // is busy, and yet has time to spare.
+  virtual float Brevity() const { return 1; }
   // A hint, for the processor's cache: something is about to be sent on each of these.
   virtual void Prepare(std::span<const LinkId> /*links*/) const {}
   // For bytes that are held for a caller's link. Nothing if they would pass the limit on memory.

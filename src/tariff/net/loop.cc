@@ -137,9 +137,9 @@ void Loop::Run() {
   RunDeferred();
   while (!stopped_) {
     if (now_ >= counted_at + Turns::kCountFor && !batch_) {
-      counted_at = now_;
       const CoreTime::Spell spell = core_time_->Take();
       turns_.CountCoreTime(spell.waited, spell.ran);
+      turns_.CountSpareTime(now_ - std::exchange(counted_at, now_), spell.waited, spell.ran);
     }
     if (!std::exchange(hurried_, false)) Nap();
     LookAgain(DeliverInput(std::min(NextWake(), sleeps_lightly_ ? Now() + kLightSleep : kNever)));

@@ -99,6 +99,8 @@ class Loop {
   // Reads the clock for an event that is about to be delivered. Roles get their times only from here or
   // from a callback's argument, so that those never fall.
   Time Tick() { return now_ = Now(); }
+  // The latest time that a role may have been given.
+  Time now() const { return now_; }
 
  private:
   friend class Watch;

@@ -42,12 +42,12 @@ void Scrape::Histogram(std::string_view name, std::string_view help, const Bucke
   }
 }
 
-void Scrape::Merge(const Scrape& other, int thread) {
+void Scrape::Merge(const Scrape& other, const std::string& label, const std::string& value) {
   for (const prometheus::MetricFamily& family : other.families_) {
     std::vector<prometheus::ClientMetric>& own = FamilyOf(family.name, family.help, family.type).metric;
     for (const prometheus::ClientMetric& metric : family.metric) {
       if (family.type == prometheus::MetricType::Gauge) {
-        own.emplace_back(metric).label.push_back({"thread", std::to_string(thread)});
+        own.emplace_back(metric).label.push_back({label, value});
       } else if (const auto same = std::ranges::find(own, metric.label, &prometheus::ClientMetric::label);
                  same != own.end()) {
         same->counter.value += metric.counter.value;

@@ -18,9 +18,9 @@ class Scrape final : public MetricSink {
   void Gauge(std::string_view name, std::string_view help, double value, Labels labels) override;
   void Histogram(std::string_view name, std::string_view help, const Buckets& buckets,
                  Labels labels) override;
-  // Takes in the figures of another thread of the process. Its counters and histograms are added to these,
-  // and its gauges get the label `thread`.
-  void Merge(const Scrape& other, int thread);
+  // Takes in the figures of another thread or role of the process. Its counters and histograms are added to
+  // these, and its gauges get the label.
+  void Merge(const Scrape& other, const std::string& label, const std::string& value);
   std::string Text() const;
 
  private:

@@ -52,6 +52,7 @@ class Switchboard final : public Network {
   bool Writing(LinkId link) const override;
   float Loss(LinkId link) const override;
   Duration CoreWait(Time now, Duration waited) override { return loop_.BusyWithin(now, waited); }
+  float Brevity() const override { return static_cast<float>(loop_.turns().brevity().share()); }
   void Prepare(std::span<const LinkId> links) const override;
   std::optional<Charge> ChargeFor(LinkId link, size_t bytes) override;
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;
@@ -61,6 +62,8 @@ class Switchboard final : public Network {
 
   // The rest is for transports.
 
+  const Dialler& dialler() const { return dialler_; }
+  void SetDialler(Dialler dialler) { dialler_ = std::move(dialler); }
   LinkId NextId() { return LinkId{++last_id_}; }
   void Add(LinkId id, const std::shared_ptr<Link>& link) { links_.emplace(id, link); }
   // Forgets a link without telling anyone. It lives until the end of the turn. Null if it was gone.

@@ -6,13 +6,15 @@
 
 #include "tariff/economy/units.h"
 #include "tariff/frame/types.h"
+#include "tariff/net/brevity.h"
 
 namespace tariff {
 
 // Rations a loop's turns, because waking and writing cost more than all the work in between. Turns come from
 // a token bucket, so a quiet loop never waits. They are as far apart as the load needs, or as the most
 // hurried of the recent requests can spare, whichever is more. Waiting costs a little depth, so they are
-// further apart only while the machine is short of cores. A turn that is full waits for no more.
+// further apart only while the machine is short of cores. A turn that is full waits for no more. Under a full
+// load, Brevity shortens the waits again.
 class Turns {
  public:
   // Turns that may come in quick succession: a few requests and their replies.
@@ -42,6 +44,7 @@ class Turns {
   // Only a turn with fewer messages is mostly wake-up. A longer wait for more would save less than it costs.
   static constexpr double kThinTurn = 16;
   static constexpr Duration kLongestGap = std::chrono::milliseconds(4);
+  static constexpr Duration kShortestGap = std::chrono::microseconds(100);
   static constexpr Duration kCountFor = std::chrono::milliseconds(100);
 
   // About once in kCountFor, with the sums since the last time.
@@ -50,6 +53,11 @@ class Turns {
     const double ratio = std::min(Seconds(waited) / std::max(Seconds(ran), 1e-6), 2 * kScarceCores);
     core_waits_ = std::lerp(core_waits_, ratio, ratio > core_waits_ ? kWaitsRise : kWaitsFall);
   }
+  // Likewise.
+  void CountSpareTime(Duration elapsed, Duration waited, Duration ran) {
+    load_ >= kFullLoad ? brevity_.Count(elapsed, ran, waited) : brevity_.Reset();
+  }
+  Brevity& brevity() { return brevity_; }
   void CountReads(int sockets) { reads_ += sockets; }
   void CountMessage() { ++messages_; }
   void CountSent(const wire::Message& message) {
@@ -85,6 +93,8 @@ class Turns {
         std::min(Seconds(std::min(2 * period, kLongestGap)) * shortage, kThinTurn / std::max(load_, 1.0));
     gap_ = std::max(gap_, FromSeconds(thrifty));
     if (load_ * Seconds(gap_) > full_turn_) gap_ = FromSeconds(full_turn_ / load_);
+    if (gap_ > kShortestGap)
+      gap_ = std::max(std::chrono::duration_cast<Duration>(gap_ * brevity_.share()), kShortestGap);
     timer_slack_ = std::chrono::duration_cast<Duration>(period * std::max(2 * share - 1, 0.0));
     next_at_ = After(now);
   }
@@ -111,6 +121,7 @@ class Turns {
   }
 
   double core_waits_ = 0;
+  Brevity brevity_;
   Time next_at_ = kLongAgo;
   Duration gap_{};
   Duration timer_slack_{};

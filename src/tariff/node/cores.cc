@@ -10,8 +10,6 @@
 namespace tariff {
 namespace {
 
-// Past this share of a core, a thread's queues begin to show in the slowest answers.
-constexpr double kBusy = 0.6;
 // A full thread hides how much more is asked of it, so the step is then twice as large.
 constexpr double kFull = 0.9;
 // Threads that wait this long for each second that they run have no idle core to gain.
@@ -44,7 +42,8 @@ int WantedThreads(std::span<const ThreadLoad> threads) {
     mean.waited += thread.waited / count;
   }
   // Where most threads idle, the load is that of a few connections, and more would idle too.
-  const bool busy = std::ranges::max(threads, {}, &ThreadLoad::ran).ran > kBusy && mean.ran > kBusy / 2;
+  const bool busy =
+      std::ranges::max(threads, {}, &ThreadLoad::ran).ran > kBusyThread && mean.ran > kBusyThread / 2;
   if (!busy || mean.waited > kScarceCores * mean.ran) return count;
   return count * (mean.ran > kFull ? 4 : 2);
 }

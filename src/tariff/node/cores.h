@@ -16,6 +16,9 @@ struct ThreadLoad {
   double waited = 0;
 };
 
+// Past this share of a core, a thread's queues begin to show in the slowest answers.
+inline constexpr double kBusyThread = 0.6;
+
 // How many threads a process should have, given those that it has and no limit on cores.
 int WantedThreads(std::span<const ThreadLoad> threads);
 

@@ -65,6 +65,13 @@ Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
     network_.roll().Collect(now, sink);
     if (network_.attached()) network_.role().Collect(sink);
     if (collect) collect(sink);
+    if (second) {
+      Scrape own;
+      second->board->roll().Collect(now, own);
+      second->role->Collect(own);
+      if (second->collect) second->collect(own);
+      scrape.Merge(own, "role", second->name);
+    }
     if (merge_threads) merge_threads(scrape);
     return HttpServer::Page{Scrape::kContentType, scrape.Text()};
   });
@@ -112,11 +119,17 @@ std::unique_ptr<Switchboard> Node::NetworkOn(Loop& loop) {
 }
 
 absl::Status Node::Listen(const std::string& address, std::vector<Kind> peers) {
-  auto listener = ListenForFrames(network_, address, {.tls = tls_, .peers = std::move(peers)});
+  auto listener = ListenOn(network_, address, std::move(peers));
   if (!listener.ok()) return listener.status();
   listener_ = *std::move(listener);
-  spdlog::info("listening on {}", listener_->address());
   return absl::OkStatus();
+}
+
+absl::StatusOr<std::unique_ptr<Listener>> Node::ListenOn(Switchboard& board, const std::string& address,
+                                                         std::vector<Kind> peers) const {
+  auto listener = ListenForFrames(board, address, {.tls = tls_, .peers = std::move(peers)});
+  if (listener.ok()) spdlog::info("listening on {}", (*listener)->address());
+  return listener;
 }
 
 void Node::Run(Role& role) {
@@ -126,7 +139,7 @@ void Node::Run(Role& role) {
   });
   Time give_up_at = kNever;
   Timer await_drained(loop_, [&](Time now) {
-    const bool drained = role.Drained() && (!wind_up || wind_up());
+    const bool drained = role.Drained() && (!second || second->role->Drained()) && (!wind_up || wind_up());
     if (!drained && now < give_up_at) return await_drained.Set(now + kWatchPeriod);
     if (!drained) spdlog::warn("stopping before the drain is complete");
     loop_.Stop();
@@ -136,8 +149,10 @@ void Node::Run(Role& role) {
     spdlog::info("draining");
     running_ = nullptr;
     const Time now = loop_.Tick();
-    give_up_at = now + role.LongestRequest() + kMaxDrain;
+    give_up_at = now + std::max(role.LongestRequest(), second ? second->role->LongestRequest() : Duration{}) +
+                 kMaxDrain;
     role.Drain(now);
+    if (second) second->role->Drain(now);
     if (on_drain) on_drain();
     await_drained.Set(now);
   };
@@ -151,12 +166,14 @@ void Node::Run(Role& role) {
   for (const int signal : {SIGTERM, SIGINT}) {
     if (!stop_.stop_possible()) signals.emplace_back(loop_, signal, drain);
   }
+  if (second) second->board->Attach(*second->role);
   network_.Attach(role);
   await_serving.Set(Now());
   running_ = &role;
   loop_.Run();
   running_ = nullptr;
   network_.Detach();
+  if (second) second->board->Detach();
 }
 
 }  // namespace tariff

@@ -44,7 +44,7 @@ struct NodeOptions {
 // Readies the log, the limits and the signals.
 void SetUpProcess(const std::string& log_level);
 
-// A process that runs one role: its loop, links, metrics and signals.
+// A process that runs a role: its loop, links, metrics and signals.
 class Node {
  public:
   static absl::StatusOr<std::unique_ptr<Node>> Make(const NodeOptions& options, Credential::Kind kind);
@@ -64,11 +64,25 @@ class Node {
 
   // Accepts links from these kinds of peer.
   absl::Status Listen(const std::string& address, std::vector<Credential::Kind> peers);
+  // The same for any board on its loop, until the listener goes.
+  absl::StatusOr<std::unique_ptr<Listener>> ListenOn(Switchboard& board, const std::string& address,
+                                                     std::vector<Credential::Kind> peers) const;
 
   // Starts the role, and prints `ready` when it first serves. On SIGTERM or SIGINT it drains the role, and
   // returns once that is done, or ten seconds after its last request was due, or on a second signal. Also
   // returns on loop().Stop().
   void Run(Role& role);
+
+  // Another role that Run starts, drains and stops, on a board of its own.
+  struct Second {
+    Switchboard* board = nullptr;
+    Role* role = nullptr;
+    // Its gauges have this as their label `role`.
+    std::string name;
+    // As below.
+    std::function<void(MetricSink&)> collect;
+  };
+  std::optional<Second> second;
 
   // Figures to export besides the role's.
   std::function<void(MetricSink&)> collect;

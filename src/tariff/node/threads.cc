@@ -22,6 +22,11 @@ constexpr Duration kReviewPeriod = FromMillis(250);
 constexpr Duration kWatchPeriod = FromMillis(10);
 constexpr Duration kSettling = FromMillis(750);
 
+// Time that a thread spends on short waits must not start another thread.
+void LeaveRoom(Loop& loop, int count) {
+  if (count == 0) loop.turns().brevity().set_most_busy(0.8 * kBusyThread);
+}
+
 }  // namespace
 
 // For the thread that made it.
@@ -54,7 +59,8 @@ class Threads::Thread {
   };
 
   // Throws std::system_error if the process can have no more threads or files.
-  Thread(Node& node, Maker make) : thread_([this, &node, make = std::move(make)] { Run(node, make); }) {}
+  Thread(Node& node, int count, Maker make)
+      : thread_([this, &node, count, make = std::move(make)] { Run(node, count, make); }) {}
   ~Thread() {
     loop_.Stop();
     thread_.join();
@@ -77,7 +83,8 @@ class Threads::Thread {
   }
 
  private:
-  void Run(Node& node, const Maker& make) {
+  void Run(Node& node, int count, const Maker& make) {
+    LeaveRoom(loop_, count);
     const std::unique_ptr<Switchboard> board = node.NetworkOn(loop_);
     part_ = make(*board);
     LoadMeter meter;
@@ -113,7 +120,7 @@ Threads::Threads(Node& node, Options options)
   node.merge_threads = [this](Scrape& scrape) {
     scrape.Gauge("tariff_threads", "Threads that serve requests.", serving_, {});
     for (int number = 1; number < serving_; ++number)
-      scrape.Merge(*further_[number - 1]->state().figures, number);
+      scrape.Merge(*further_[number - 1]->state().figures, "thread", std::to_string(number));
   };
   node.on_drain = [this, own = std::move(node.on_drain)] {
     review_.Cancel();
@@ -123,6 +130,7 @@ Threads::Threads(Node& node, Options options)
   node.wind_up = [this, own = std::move(node.wind_up)] {
     return own() && std::ranges::all_of(further_, [](const auto& one) { return one->state().wound_up; });
   };
+  LeaveRoom(node.loop(), options_.count);
   if (options_.count != 1) review_.Set(Now());
 }
 
@@ -161,7 +169,7 @@ void Threads::Grow(int count) {
     for (int number = serving_; number < count; ++number) {
       Maker make = options_.prepare(number);
       if (!make) return;
-      further_.push_back(std::make_unique<Thread>(node_, std::move(make)));
+      further_.push_back(std::make_unique<Thread>(node_, options_.count, std::move(make)));
     }
   } catch (const std::system_error& error) {
     WarnRarely(std::string("cannot start another thread: ") + error.what());

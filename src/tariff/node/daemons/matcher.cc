@@ -19,9 +19,11 @@ void LogShadow(const Decision& decision, Time& logged_at) {
 
 }  // namespace
 
-absl::Status RunMatcher(Node& node, MatcherOptions options) {
-  absl::Status listening = node.Listen(options.listen, {Credential::Kind::kHost, Credential::Kind::kRouter});
-  if (!listening.ok()) return listening;
+absl::StatusOr<OpenedMatcher> OpenMatcher(Node& node, Switchboard& board, MatcherOptions options) {
+  auto listener = node.ListenOn(board, options.listen, {Credential::Kind::kHost, Credential::Kind::kRouter});
+  if (!listener.ok()) return listener.status();
+  OpenedMatcher opened;
+  opened.listener = *std::move(listener);
   if (options.decisions.empty()) {
     options.role.on_decision = [logged_at = kLongAgo](const Decision& decision) mutable {
       LogShadow(decision, logged_at);
@@ -30,7 +32,7 @@ absl::Status RunMatcher(Node& node, MatcherOptions options) {
     const auto log = DecisionLog::Open(options.decisions, options.decisions_mb << 20);
     if (!log.ok()) return log.status();
     options.role.on_decision = [log = *log](const Decision& decision) { log->Write(decision); };
-    node.collect = [log = *log](MetricSink& sink) {
+    opened.collect = [log = *log](MetricSink& sink) {
       sink.Counter("tariff_decisions_dropped_total", "Sampled decisions that the disk was too slow for.",
                    static_cast<double>(log->dropped()));
     };
@@ -38,7 +40,16 @@ absl::Status RunMatcher(Node& node, MatcherOptions options) {
   if (options.role.advertise.empty()) options.role.advertise = ReachableAddress(options.listen);
   if (options.role.name.empty() && !options.seated) options.role.name = options.role.advertise;
   options.role.seed = node.seed();
-  node.Run(*options.make(std::move(options.role), node.network()));
+  opened.address = options.role.advertise;
+  opened.role = options.make(std::move(options.role), board);
+  return opened;
+}
+
+absl::Status RunMatcher(Node& node, MatcherOptions options) {
+  const absl::StatusOr<OpenedMatcher> opened = OpenMatcher(node, node.network(), std::move(options));
+  if (!opened.ok()) return opened.status();
+  node.collect = opened->collect;
+  node.Run(*opened->role);
   return absl::OkStatus();
 }
 

@@ -21,6 +21,17 @@ struct MatcherOptions {
   std::function<decltype(MakeMatcher)> make = MakeMatcher;
 };
 
+// A matcher that listens, and has yet to be started.
+struct OpenedMatcher {
+  std::unique_ptr<Role> role;
+  // Where others reach it, unless its cell in the policy says otherwise.
+  std::string address;
+  std::unique_ptr<Listener> listener;
+  // As in Node.
+  std::function<void(MetricSink&)> collect;
+};
+absl::StatusOr<OpenedMatcher> OpenMatcher(Node& node, Switchboard& board, MatcherOptions options);
+
 // Runs a matcher until it has drained. `node` has a router's credential.
 absl::Status RunMatcher(Node& node, MatcherOptions options);
 

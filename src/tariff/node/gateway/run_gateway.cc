@@ -69,6 +69,7 @@ Threads::Maker PrepareThread(int number, GatewayOptions options, const Fronts& f
     return nullptr;
   }
   options.role.thread = number;
+  options.role.own_matcher.clear();
   options.role.seed = Random::Mix(options.role.seed + number);
   return [options = std::move(options), own, &first](Switchboard& board) {
     Fronts fronts{std::make_unique<GrpcFront>(board, first.grpc->shared()),

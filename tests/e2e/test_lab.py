@@ -81,7 +81,7 @@ def test_routers_serve_again_after_a_kill_and_a_pause(tmp_path):
         assert {row["origin"] for row in answers(record, start_s, end_s)} == {"east", "west"}
     assert {row["outcome"] for row in record} <= {"answered", "refused"}
     roles = {row["role"] for row in read_csv(run / "costs.csv")}
-    assert "router" in roles and "gateway" not in roles
+    assert "router" in roles and "matcher" not in roles
 
 
 @needs_namespaces

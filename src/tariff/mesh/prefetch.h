@@ -11,6 +11,8 @@ inline void Prefetch(const void* address, size_t bytes) {
   const auto* first = static_cast<const char*>(address);
   for (size_t offset = 0; offset < bytes; offset += kLineBytes) __builtin_prefetch(first + offset);
   __builtin_prefetch(first + bytes - 1);
+  // GCC takes a function that only prefetches for one without effect, and drops the calls to it.
+  asm volatile("");
 }
 
 template <class Object>

@@ -27,12 +27,12 @@ Refusals follow stolen time, and not the rate. On six machines at 84,000 a secon
 | of its requests refused | 0.05–0.14% | 0.09–3% | 3–13% | 43–50% |
 
 - **A request cost 16 to 19 µs in routers** on the quieter machines, against 11 on one large machine. Hosts took 14 to 15.
-- **In the run with faults,** none was lost, no sampled ranking was wrong, and no change was lost. Spending peaked at 1.04 of a host's budget and 1.02 of a region's. The lost site's callers refused under 0.5%, in all.
+- **In the run with faults,** none was lost, no sampled ranking was wrong, and no change was lost. Spending peaked at 1.04 of a host's budget and 1.02 of a region's. The lost site's callers refused 0.7% in all.
 - **The checker also found** answers faster than their round trip, answers that no grant covers, and on 12 machines a few with a reverted version: 10 in the last run.
   The last two compare times from different machines, whose clocks agreed only within tens of milliseconds, and the first assumes round trips that we did not measure. No host's own ledger showed a version fall in that run. We did not trace them further.
 
 ## What to do differently
 
 - **Nothing moves work off a machine that is half stolen.** Its callers stall too, so the fleet cannot cure all of it. But a stalled machine also hurt its neighbour: one with 1.4% stolen refused 9.8%, beside one with 55%. That is worth tracing in the simulator.
-- A shard's hosts are dealt by number, while the lab places them by cell. So on two machines a site, half of all work crossed the tunnels. The lab should put each host beside its shard's router.
+- A shard's hosts are dealt by number, while the lab placed them by cell. So on two machines a site, half of all work crossed the tunnels, and every router had a host on the stalled machine. The lab now puts each host beside its router; that has not been run on separate machines.
 - Measure stolen time under load first, and replace the machines that suffer most. Set the clocks.

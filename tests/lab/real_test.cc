@@ -55,6 +55,33 @@ TEST(Placement, KeepsCellsOfUnequalSizeWithTheirOwners) {
   EXPECT_GE(std::ranges::min(hosts), 226);
 }
 
+TEST(Placement, PutsEachShardOfFastHostsBesideItsRouter) {
+  Scenario scenario = PublicScenario("scale/six_sites");
+  for (auto& region : scenario.regions) region.hosts = {8};
+  scenario.min_entry_routers = 4;
+  const Layout layout(scenario);
+  std::vector<Machine> machines(12);
+  for (int m = 0; m < 12; ++m) machines[m] = {"192.0.2." + std::to_string(m), 8, m % 6};
+  Placement placement = Place(scenario, layout, machines, 0);
+  PairRouters(layout, placement);
+  ASSERT_EQ(MoveHostsToRouters(scenario, layout, placement), absl::OkStatus());
+
+  std::vector<int> routers(machines.size());
+  std::vector<int> hosts(machines.size());
+  for (const NodeId matcher : layout.Find(Node::Kind::kMatcher)) {
+    const Site& site = placement.sites[matcher];
+    EXPECT_EQ(site.ip, placement.sites[site.partner.value_or(0)].ip);
+    ++routers[site.machine];
+  }
+  for (const NodeId host : layout.Find(Node::Kind::kHost)) {
+    ++hosts[placement.sites[host].machine];
+    if (layout.nodes[host].number < 4) continue;
+    EXPECT_EQ(placement.sites[host].machine, placement.sites[host - 4].machine);
+  }
+  EXPECT_THAT(routers, testing::Each(2));
+  EXPECT_THAT(hosts, testing::Each(4));
+}
+
 TEST(Placement, NamesWhatIsWrongWithAListOfMachines) {
   const auto error = [](const std::string& text) {
     return std::string(ParseMachines(Small(), text, "m.csv").status().message());

@@ -13,6 +13,8 @@
 #include "fmt/format.h"
 #include "lab/table.h"
 #include "lab/traffic.h"
+#include "tariff/membership/groups.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff::lab {
 namespace {
@@ -215,6 +217,24 @@ void PairRouters(const Layout& layout, Placement& placement) {
       placement.sites[gateways[index]].partner = matchers[index];
     }
   }
+}
+
+absl::Status MoveHostsToRouters(const Scenario& scenario, const Layout& layout, Placement& placement) {
+  const absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Make(FirstState(FirstPolicy(scenario, layout)));
+  if (!snapshot.ok()) return snapshot.status();
+  for (int region = 0; region < scenario.region_count(); ++region) {
+    const std::vector<NodeId> matchers = layout.Find(Node::Kind::kMatcher, region);
+    std::vector<std::string> names(matchers.size());
+    std::ranges::transform(matchers, names.begin(), [&](NodeId id) { return layout.nodes[id].OwnName(); });
+    const membership::Placement shards(names, membership::GroupsOf(**snapshot, region));
+    for (const NodeId host : layout.Find(Node::Kind::kHost, region)) {
+      const uint64_t key = shards.Key(layout.nodes[host].name, scenario.regions[region].name);
+      const Site& router = placement.sites[matchers[shards.Order(key).front()]];
+      placement.sites[host].machine = router.machine;
+      placement.sites[host].ip = router.ip;
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status AssignPorts(int first_port, bool host_metrics, Placement& placement, Layout& layout) {

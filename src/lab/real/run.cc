@@ -88,6 +88,7 @@ absl::Status Run::BuildNetwork() {
     sandbox_ = *std::move(sandbox);
   }
   if (options_.routers) PairRouters(layout_, placement_);
+  if (options_.routers && !Alone()) LAB_TRY(MoveHostsToRouters(scenario_, layout_, placement_));
   for (NodeId id = 0; id < layout_.size(); ++id) {
     layout_.nodes[id].machine = placement_.sites[id].machine;
     Surroundings& surroundings = placement_.sites[id].surroundings;

@@ -34,5 +34,6 @@ Refusals follow stolen time, and not the rate. On six machines at 84,000 a secon
 ## What to do differently
 
 - **Nothing moves work off a machine that is half stolen.** Its callers stall too, so the fleet cannot cure all of it. But a stalled machine also hurt its neighbour: one with 1.4% stolen refused 9.8%, beside one with 55%. That is worth tracing in the simulator.
-- A shard's hosts are dealt by number, while the lab placed them by cell. So on two machines a site, half of all work crossed the tunnels, and every router had a host on the stalled machine. The lab now puts each host beside its router; that has not been run on separate machines.
+- A shard's hosts are dealt by number, while the lab placed them by cell. So on two machines a site, much of the work crossed the tunnels, and each shard had a host on the stalled machine. The lab now puts each host beside its router; that has not been run on separate machines.
+- The hosts had 8 lanes, which made a site one shard on one machine and three on two. So some routers matched nothing, and others twice their share. The scenario now has 10.
 - Measure stolen time under load first, and replace the machines that suffer most. Set the clocks.

@@ -32,6 +32,7 @@ class ScriptedServer {
   std::atomic<absl::StatusCode> health = absl::StatusCode::kOk;
   std::atomic<int> describe_ms = 0;
   std::atomic<const char*> scorer = "a";
+  std::atomic<bool> listwise = false;
   // It sends the next connection away without beginning any call.
   std::atomic<bool> stopping = false;
   // It does that by a GOAWAY that names no last stream, and then closes.
@@ -64,6 +65,7 @@ class ScriptedServer {
     std::this_thread::sleep_for(milliseconds(describe_ms));
     v1::DescribeResponse description;
     description.add_scorers(scorer.load());
+    if (listwise) description.add_listwise_scorers(scorer.load());
     call.Write(description);
     call.Finish({health, ""});
   };
@@ -391,6 +393,24 @@ TEST_F(StreamTest, ALaneLeavesAStreamWhoseRankerSaysGoAwayOnceItHasItsResponse) 
     EXPECT_FALSE(Score({kSound})[0].failed);
     EXPECT_EQ(connections, calls);
   }
+}
+
+TEST_F(StreamTest, ARankerThatComesBackWithAScorerMadeListwiseGetsNoRequest) {
+  ranker_.add_scorers("a");
+  const auto scored = std::make_shared<std::atomic<int>>(0);
+  Connect([this, scored](GrpcCall& call, std::string_view message) {
+    ++*scored;
+    server_->GoAway();
+    Respond(call, message);
+  });
+  EXPECT_FALSE(Score({kSound})[0].failed);
+  server_->listwise = true;
+  EXPECT_TRUE(Score({kSound})[0].failed);
+  EXPECT_TRUE(BecomesConnected(false));
+  EXPECT_EQ(*scored, 1);
+  server_->scorer = "new";
+  EXPECT_TRUE(BecomesConnected(true));
+  EXPECT_FALSE(Score({kSound})[0].failed);
 }
 
 TEST_F(StreamTest, ACallThatTheHostWasSlowToSendDoesNotFail) {

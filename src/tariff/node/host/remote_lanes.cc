@@ -66,22 +66,28 @@ class RemoteLanes::Lane {
   }
 
  private:
-  // A new connection may lead to another ranker, which could score any product's request with its own models.
-  void CheckRanker() {
+  // A new connection may lead to another ranker, which could score any product's request with its own models,
+  // or score pieces of a list that its model needs whole.
+  void CheckRanker(Time until) {
     checked_ = false;
-    channel_.Call("/tariff.v1.Ranker/Describe", v1::DescribeRequest(), deadline_,
-                  [this](Time now, const absl::StatusOr<std::string>& description) {
-                    const absl::Status same =
-                        description.ok() ? owner_.CheckProducts(*description) : description.status();
-                    checked_ = same.ok();
-                    was_available_ = was_available_ && checked_;
-                    outcome_->started = std::min(now, deadline_);
-                    checked_ ? Send() : End(now, same);
-                  });
+    channel_.Call(
+        "/tariff.v1.Ranker/Describe", v1::DescribeRequest(), until,
+        [this, until](Time now, const absl::StatusOr<std::string>& description) {
+          // As in OnTimeout, the host's own stall is excused once.
+          if (absl::IsDeadlineExceeded(description.status()) && until == deadline_ && now - until > kStall)
+            return CheckRanker(now + owner_.patience_);
+          const absl::Status same =
+              description.ok() ? owner_.CheckDescription(*description) : description.status();
+          checked_ = same.ok();
+          was_available_ = was_available_ && checked_;
+          outcome_->started = std::min(now, deadline_);
+          checked_ ? Send() : End(now, same);
+        });
   }
 
   void Send() {
-    if (!owner_.products_.empty() && !stream_ && !(checked_ && channel_.Usable())) return CheckRanker();
+    const bool checks = owner_.streams_ || !owner_.products_.empty();
+    if (checks && !stream_ && !(checked_ && channel_.Usable())) return CheckRanker(deadline_);
     // The ranker's lane idles until the call is there.
     loop_.FlushEarly();
     v1::ScoreCall& asked = owner_.asked_;
@@ -212,7 +218,7 @@ class RemoteLanes::Lane {
   bool excused_ = false;
   bool resent_ = false;
   bool was_available_ = false;
-  // The ranker has shown its products over the present connection.
+  // The ranker has described itself over the present connection.
   bool checked_ = false;
   // Its own, since a connection bounds the unfinished messages of all its calls together.
   GrpcChannel channel_;
@@ -221,6 +227,7 @@ class RemoteLanes::Lane {
 RemoteLanes::RemoteLanes(Loop& loop, int count, const std::string& address,
                          const v1::DescribeResponse& ranker, Duration patience, size_t full_call_bytes)
     : RealLanes(count),
+      first_(ranker),
       products_(NamedProducts(ranker)),
       streams_(ranker.streams()),
       batch_items_(static_cast<int>(ranker.batch_items())),
@@ -234,17 +241,22 @@ RemoteLanes::RemoteLanes(Loop& loop, int count, const std::string& address,
 
 RemoteLanes::~RemoteLanes() = default;
 
-absl::Status RemoteLanes::CheckProducts(const std::string& description) {
+absl::Status RemoteLanes::CheckDescription(const std::string& description) {
   v1::DescribeResponse ranker;
   ranker.ParseFromString(description);
   const std::set<std::string> named = NamedProducts(ranker);
-  for (const std::string& product : products_) {
-    if (named.contains(product) || named.contains("*")) continue;
-    const std::string cause =
-        "the ranker no longer lists the product " + product + "; restart this host to take up its new ones";
+  const auto refuse = [&](const std::string& cause) {
     if (!std::exchange(warned_, true)) spdlog::error("{}", cause);
     return absl::UnavailableError(cause);
+  };
+  for (const std::string& product : products_) {
+    if (named.contains(product) || named.contains("*")) continue;
+    return refuse("the ranker no longer lists the product " + product +
+                  "; restart this host to take up its new ones");
   }
+  if (const std::string name = NewlyListwise(first_, ranker); !name.empty())
+    return refuse("the ranker's scorer " + name +
+                  " is now listwise; restart this host to send it whole lists");
   warned_ = false;
   return absl::OkStatus();
 }
@@ -256,7 +268,7 @@ void RemoteLanes::Probe(Time now) {
                [this](Time ended, const absl::StatusOr<std::string>& response) {
                  // One that is slow to answer may only be busy.
                  if (!absl::IsDeadlineExceeded(response.status())) {
-                   const absl::Status found = response.ok() ? CheckProducts(*response) : response.status();
+                   const absl::Status found = response.ok() ? CheckDescription(*response) : response.status();
                    const bool was_gone = !std::exchange(connected_, !absl::IsUnavailable(found));
                    if (was_gone && connected_) available_ = true;
                  }

@@ -36,9 +36,10 @@ class RemoteLanes final : public RealLanes {
 
   // Asks whether the ranker is there, and again until it is. That takes no allowance.
   void Probe(Time now);
-  // Unavailable if this response to Describe lacks a product that the first had.
-  absl::Status CheckProducts(const std::string& description);
+  // Unavailable if this response to Describe lacks a product that the first had, or makes a scorer listwise.
+  absl::Status CheckDescription(const std::string& description);
 
+  const v1::DescribeResponse first_;
   const std::set<std::string> products_;
   const bool streams_;
   const int batch_items_;

@@ -318,6 +318,16 @@ std::vector<RemoteRanking::Item> RemoteRanking::Best(const StageState& stage, in
   return best;
 }
 
+std::string NewlyListwise(const v1::DescribeResponse& first, const v1::DescribeResponse& later) {
+  for (const std::string& name : later.listwise_scorers()) {
+    const auto may_be_it = [&](const std::string& own) { return Overlap(own, name, "*"); };
+    if (std::ranges::count(first.listwise_scorers(), name) == 0 &&
+        std::ranges::any_of(first.scorers(), may_be_it))
+      return name;
+  }
+  return "";
+}
+
 RemoteRanker::RemoteRanker(v1::DescribeResponse description, std::string_view product)
     : description_(std::move(description)) {
   absl::StatusOr<Inventory> listwise = InventoryOf(description_.listwise_scorers(), product);

@@ -12,6 +12,9 @@ namespace tariff {
 
 inline constexpr Duration kLongestDescribe = std::chrono::seconds(2);
 
+// A scorer that `later` calls listwise, and that `first` may have had as pointwise. Empty if there is none.
+std::string NewlyListwise(const v1::DescribeResponse& first, const v1::DescribeResponse& later);
+
 // The host's side of a ranking whose scores come from another process: it keeps the scores, and picks from
 // them.
 class RemoteRanking final : public Ranking {

@@ -64,7 +64,18 @@ def write_values(name: str, array: Array, values: Values) -> None:
 
 
 def as_array(name: str, given: ArrayLike) -> Array:
+    if isinstance(given, np.ma.MaskedArray) and np.any(given.mask):
+        raise BadRequest(f"'{name}' has masked values, so fill them in")
     try:
-        return np.asarray(given)
+        array = np.asarray(given)
     except (TypeError, ValueError, RuntimeError) as error:
         raise BadRequest(f"'{name}' is no array: {error}") from None
+    # NumPy makes floats of whole numbers that lie on both sides of 2**63, or of signed and unsigned ones.
+    if isinstance(given, (list, tuple)) and array.dtype == np.float64 and (np.abs(array) >= 2**53).any():
+        exact = np.array(given, object)
+        if all(isinstance(it, (int, np.integer)) for it in exact.flat):
+            numbers = [int(it) for it in exact.flat]
+            if min(numbers) < 0 and max(numbers) >= 2**63:
+                raise BadRequest(f"'{name}' has {max(numbers)}, which is too large for an int64")
+            return np.array(numbers, np.int64 if min(numbers) < 0 else np.uint64).reshape(array.shape)
+    return array

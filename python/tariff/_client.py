@@ -24,6 +24,8 @@ CHANNEL_OPTIONS = [
     # gRPC's own waits grow to two minutes, long after a gateway is back.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # A new client would otherwise inherit such a wait from one that has just closed.
+    ("grpc.use_local_subchannel_pool", 1),
     # As with Tariff's other clients, $http_proxy does not apply.
     ("grpc.enable_http_proxy", 0),
 ]
@@ -43,7 +45,7 @@ class Answer:
 
 
 def _ids(given: ArrayLike) -> list[int]:
-    # NumPy would make floats of a list with ids on both sides of 2**63.
+    # A list needs no detour through NumPy.
     if isinstance(given, list):
         return given
     ids = as_array("ids", given)

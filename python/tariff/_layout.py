@@ -58,9 +58,11 @@ class Layout:
         return Part({name: it.made_up(rng, items, length) for name, it in self.features.items()}, items)
 
     def cut(self, part: Part, start: int, stop: int) -> Part:
-        rows = {name: it[start:stop] if self.features[name].has_items else it
-                for name, it in part.rows.items()}
+        rows = self._rows(part, slice(start, stop))
         return Part(rows, min(stop, part.items) - start, part.request, part.first + start)
+
+    def pick(self, part: Part, places: Array) -> Part:
+        return Part(self._rows(part, places), len(places))
 
     def runs(self, parts: Sequence[Part]) -> Iterator[list[Part]]:
         """Groups the parts that may share a run, which holds at most `batch_items` with its padding."""
@@ -115,6 +117,9 @@ class Layout:
             return [row[:count] for row, count in zip(scores, counts)]
         ends = np.cumsum(counts).tolist()
         return [scores[end - count:end] for end, count in zip(ends, counts)]
+
+    def _rows(self, part: Part, places: slice | Array) -> dict[str, Array]:
+        return {name: it[places] if self.features[name].has_items else it for name, it in part.rows.items()}
 
     def _room(self, part: Part, run: Sequence[Part]) -> int:
         return run[0].items if self._nested else part.items

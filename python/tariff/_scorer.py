@@ -11,6 +11,7 @@ import grpc
 import numpy as np
 
 from tariff._arrays import Array, write_reals
+from tariff._audit import Audit
 from tariff._errors import BadModel, BadRequest, DeviceLost
 from tariff._inputs import Input
 from tariff._layout import Layout, Part
@@ -36,7 +37,7 @@ class Scorer:
 
     `listwise` says whether an item's score may depend on the other items. If not, lists are split and
     joined into runs of at most `batch_items`. `rounding` is how far that may move a score, as a share of
-    the largest; a server checks this at its start.
+    the largest; a server checks this at its start, and on a sample of requests.
     """
 
     def __init__(self, model: Callable[..., Any], inputs: Mapping[str, Input], *, listwise: bool,
@@ -44,16 +45,19 @@ class Scorer:
         if batch_items < 1:
             raise BadModel("batch_items must be at least 1")
         self.listwise, self.batch_items = listwise, batch_items
-        self._model = model
+        self._model, self._rounding = model, rounding
         self._layout = Layout(inputs, listwise, batch_items)
         self._trials = Trials(self._layout, self._scores, rounding)
         self._sample = self._trials.sample()
+        self._audit: Audit | None = None
         self._logged = -math.inf
         self._uncharged_s = 0.0
 
     def prepare(self) -> None:
         """Checks the declaration and warms the model up, or raises BadModel."""
         self._trials.run_all()
+        if not self.listwise:
+            self._audit = Audit(self._layout, self._scores, self._rounding, self._scores([self._sample])[0])
 
     def score(self, call: ScoreCall) -> ScoreCallResponse:
         """Answers a host's call. One thread at a time may call this."""
@@ -109,6 +113,8 @@ class Scorer:
         """Fills in the scores of all of the run's parts, or of none."""
         try:
             scores = self._scores(run)
+            if self._audit and run[0] is not self._sample:
+                self._audit.check(run, scores)
         except DeviceLost:
             raise
         except Exception as error:

@@ -32,6 +32,8 @@ class Server:
             raise ValueError(f"a ranker listens at HOST:PORT on loopback or at unix:PATH, not at {address}")
         if not scorers or answer_items < 1:
             raise ValueError("a ranker needs a scorer, and answer_items of at least 1")
+        if any("*" in name for name in scorers):
+            raise ValueError('a scorer is one model, so its name is "NAME" or "PRODUCT/NAME", without "*"')
         self._scorers = dict(scorers)
         self._lost: DeviceLost | None = None
         self._stopping = threading.Event()

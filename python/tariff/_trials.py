@@ -1,6 +1,7 @@
 """Tries a model on made-up requests, to refuse a declaration that is false and to warm the model up."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 
 import numpy as np
 
@@ -27,7 +28,9 @@ class Trials:
             self._scores([self._part(self._items, 0)], " with its shortest lists (see `shortest`)")
         for _ in range(ROUNDS):
             self._try_repeating()
-            if not self._layout.listwise and self._items > 1:
+            if self._layout.listwise:
+                self._try_order()
+            elif self._items > 1:
                 self._try_other_items()
             if self._layout.shares and self._layout.batch_items > 1:
                 self._try_sharing()
@@ -40,6 +43,22 @@ class Trials:
         part = self.sample()
         self._compare(self._scores([part])[0], self._scores([part])[0], self._rounding * SAME_SHAPE,
                       "from one run to the next, as with dropout")
+
+    def _try_order(self) -> None:
+        """Sorted scores stay in place when the items are reversed. So would scores that go by the place, but
+        those differ for copies of one item."""
+        part = self.sample()
+        scores = self._scores([part])[0]
+        ordered = np.sort(scores)
+        if not any(np.array_equal(scores, it) for it in (ordered, ordered[::-1])):
+            return
+        little = self._rounding * np.abs(scores[np.isfinite(scores)]).max(initial=0)
+        places = np.arange(part.items)
+        backwards = self._scores([self._layout.pick(part, places[::-1])])[0]
+        copies = self._scores([self._layout.pick(part, places * 0)])[0]
+        near = partial(np.allclose, rtol=0, atol=little)
+        if near(scores, backwards) and near(copies, copies[0]) and not near(scores, scores[0]):
+            raise BadModel("the model sorts its scores. Return each item's score, in the order of its input")
 
     def _try_other_items(self) -> None:
         part, mixed = self.sample(), self.sample()

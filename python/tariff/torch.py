@@ -19,7 +19,8 @@ FULL_ROUNDING, HALF_ROUNDING = 1e-4, 0.05
 class Scorer(_scorer.Scorer):
     """As tariff.Scorer, for a model that takes and returns tensors on `device`.
 
-    A module is moved there and put in evaluation mode. By default, `rounding` follows its weights' precision.
+    A module, or the module of a method, is moved there and put in evaluation mode. By default, `rounding`
+    follows its weights' precision.
     """
 
     def __init__(self, model: Callable[..., Any], inputs: Mapping[str, Input], *, listwise: bool,
@@ -27,9 +28,9 @@ class Scorer(_scorer.Scorer):
                  rounding: float | None = None) -> None:
         self._device = torch.device(device)
         half = False
-        if isinstance(model, torch.nn.Module):
-            model.to(self._device).eval()
-            half = any(it.dtype in (torch.float16, torch.bfloat16) for it in model.parameters())
+        if isinstance(module := getattr(model, "__self__", model), torch.nn.Module):
+            module.to(self._device).eval()
+            half = any(it.dtype in (torch.float16, torch.bfloat16) for it in module.parameters())
         if rounding is None:
             rounding = HALF_ROUNDING if half else FULL_ROUNDING
         super().__init__(model, inputs, listwise=listwise, batch_items=batch_items, rounding=rounding)

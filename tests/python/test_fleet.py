@@ -180,6 +180,10 @@ def test_a_refusal_names_its_reason(shop):
     ({"features": {"price": ["a", "b", "c"]}}, "must be numbers, and is strings"),
     ({"features": {"price": np.ones(3, complex)}}, "is complex128"),
     ({"context": {"seen": np.array([2**63], np.uint64)}}, "too large for an int64"),
+    ({"features": {"price": np.ma.masked_equal([1, 0, 2], 0)}}, "'price' has masked values"),
+    ({"context": {"seen": [5, 2**63 + 1]}}, "9223372036854775809, which is too large for an int64"),
+    ({"context": {"seen": [-5, 2**63 + 1]}}, "9223372036854775809, which is too large for an int64"),
+    ({"context": {"seen": [np.uint64(5), 2**53 + 1]}}, "'seen' has 9007199254740993, and the model takes"),
     ({"features": {"price": np.ones((3, 100_000), np.float32)}}, "the limit is 1,048,576"),
 ])
 def test_a_malformed_request_raises_its_cause(shop, change, cause):
@@ -222,6 +226,12 @@ def test_both_clients_use_mutual_tls_and_trust_only_their_own_authority(shop, tm
 def test_a_ranker_listens_only_on_its_own_machine():
     with pytest.raises(ValueError, match="on loopback"):
         tariff.Server({"model": Scorer(lambda price: price, PRICE, listwise=False)}, "0.0.0.0:0")
+
+
+def test_a_scorers_name_has_no_wildcard():
+    scorer = Scorer(lambda price: price, PRICE, listwise=False)
+    with pytest.raises(ValueError, match='without "[*]"'):
+        tariff.Server({"light": scorer, "*/light": scorer}, "127.0.0.1:0")
 
 
 def test_calls_that_were_given_up_behind_a_hung_one_never_run():

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import tariff
 from tariff import BadModel, Floats, Ints, Mask, Owner, Scorer
+from tariff._audit import FIRST_RUNS, RUNS_A_SAMPLE
 from tariff.v1.ranker_pb2 import ScoreCall, ScoreRequest
 from tariff.v1.ranking_pb2 import Values
 
@@ -63,6 +64,8 @@ def test_requests_share_runs_only_as_declared(layout):
     inputs, runs, model = LAYOUTS[layout]
     scorer = Scorer(model := counted(model), inputs, listwise=False)
     scorer.prepare()
+    for _ in range(FIRST_RUNS):  # Each of these is checked by a further run.
+        score(scorer, shopper(np.random.default_rng(0), 2, 1)[0])
     model.sizes.clear()
     rng = np.random.default_rng(1)
     requests, right = zip(*(shopper(rng, *sizes) for sizes in [(5, 3), (1, 0), (30, 8), (7, 3)]))
@@ -249,6 +252,55 @@ def test_a_model_that_belies_its_declaration_is_not_served(model, inputs, cause)
     with pytest.raises(BadModel, match="^scorer 'heavy': ") as caught:
         tariff.Server({"heavy": Scorer(model, inputs, listwise=False)}, "127.0.0.1:0")
     assert cause in str(caught.value)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_a_listwise_model_may_go_by_the_place_but_may_not_sort(sign):
+    for sound in (lambda price: sign * np.arange(len(price), dtype=float), lambda price: price * 0):
+        Scorer(sound, PRICE, listwise=True).prepare()
+    with pytest.raises(BadModel, match="sorts its scores"):
+        Scorer(lambda price: np.sort(price - price.mean())[::sign], PRICE, listwise=True).prepare()
+
+
+def prepared(model, inputs=PRICE, **options):
+    scorer = Scorer(model, inputs, listwise=False, **options)
+    scorer.prepare()
+    return scorer
+
+
+def hidden(price):
+    """Made-up prices are at most 1, so they show no effect of the list."""
+    return price - np.maximum(price - 100, 0).mean()
+
+
+def test_an_effect_of_the_list_that_only_real_values_show_fails_just_their_requests():
+    scorer = prepared(hidden)
+    for _ in range(2 * FIRST_RUNS):
+        first, (code, text), last = score(scorer, *priced([1., 2.], [200., 600.], [3.]))
+        assert code == INVALID_ARGUMENT and "State listwise=True" in text
+        assert [first, last] == [[1, 2], [3]]
+
+
+def test_an_effect_that_begins_late_is_found_in_a_sample_and_then_always():
+    scorer = prepared(model := counted(hidden))
+    model.sizes.clear()
+    for _ in range(FIRST_RUNS + RUNS_A_SAMPLE):
+        assert score(scorer, *priced([1., 2.])) == [[1, 2]]
+    assert model.sizes.count(1) == FIRST_RUNS + 1
+    firsts = [score(scorer, *priced([200., 600.]))[0][0] for _ in range(3 * RUNS_A_SAMPLE)]
+    assert set(firsts[RUNS_A_SAMPLE - 1:]) == {INVALID_ARGUMENT}
+
+
+def test_padding_that_only_real_values_show_sends_requests_through_alone():
+    scorer = prepared(lambda price, seen: price + (price > 100) * 50 * seen.shape[1], SEEN)
+    requests = [asked([1], {"price": [200.]}, {"seen": [1] * length}) for length in (1, 2, 8)]
+    outcomes = [score(scorer, *requests) for _ in range(2 * FIRST_RUNS)]
+    assert outcomes[8:] == [[[250], [300], [600]]] * (2 * FIRST_RUNS - 8)
+
+
+def test_rounding_in_a_score_near_zero_fails_no_request():
+    scorer = prepared(lambda price: price + 0.004 * (len(price) == 1), rounding=0.05)
+    assert score(scorer, *priced([0., 0.])) == [[0, 0]]
 
 
 def test_room_for_rounding_is_no_room_for_one_request_to_move_another():

@@ -70,6 +70,13 @@ def test_a_transformer_that_belies_its_declaration_is_refused(device, dtype, fla
         Scorer(Transformer(flaw).to(dtype), INPUTS, listwise=False, device=device).prepare()
 
 
+def test_a_modules_method_runs_in_evaluation_mode():
+    """In training mode, this would scale each list by its own mean and variance, and pass every trial."""
+    scorer = Scorer(nn.BatchNorm1d(1, eps=1e-12).forward, {"input": Floats("x", "items", 1)}, listwise=True)
+    scorer.prepare()
+    assert score(scorer, asked([1, 2], {"x": [3., 5.]})) == [[3, 5]]
+
+
 @pytest.mark.parametrize("model, cause", [
     (lambda x: {"click": x}, "returned dict"),
     (lambda x: x.argsort(), "returned torch.int64"),

@@ -15,6 +15,20 @@ Each passed in 0.5.0, and is gone or renamed. **Two are still owed a successor,*
 | `Spares.*` (4) | Their subject is gone: `mesh/spares`, which [frames](fixed-frames.md) replaced. |
 | `UnreadItems.*` (2) | Their subject is gone, as a review confirmed: routers decode no items in a frame. |
 
+## Tests that were added after 0.5.0, and then replaced
+
+A second, model-run review read fcf0bd18 and 398e7b17, and ran the tests of the second. One timing had changed without need, and is restored. No promise that stands lost a check.
+
+| test | verdict |
+| --- | --- |
+| `*kept_alive_on_both_sides` | As strict for the caller's side, which is unchanged. The service's side is reversed on purpose, and now counts one connection for each call. |
+| `ReadsEveryFramingOnOneConnection` | The same three framings, and a fourth. Only the count of one connection went, with its promise. |
+| `RepeatsOnlyARepeatable*` | As strict. A service that closes after a response still costs no call, and now no request at all is sent twice. |
+| `*started_amid_a_copy*` | The same assertions, on versions 20 s apart where they were a day apart. A host no longer loads the old pair at all, which the next test shows in both orders. |
+| `test_a_mix_is_not_served_while*` | Was an expected failure. It is stricter: no answer where three were allowed, both orders, and recovery. **Its pause had fallen from 60 s to 50.** It passes with 60, five times of five, so that is back. |
+| `test_a_mix_is_not_served_after*` | Was an expected failure. It has the same times, allows no answer, and requires recovery after `touch`. |
+| `test_a_hidden_history*`, `test_a_hidden_sort*` | Were expected failures, which asked a misdeclared model for the right answer. They now ask for an error that names the cause, on the same inputs and more. That is as strict against a wrong answer. |
+
 ## Exceptions that the guarantees gained
 
 `one_call` and `second_calls = false` are new, and off by default. With either, a fault can refuse more than the promised 0.01%. The guarantees say so, and for `one_call` that is a miss and no fix: it was meant to keep all four promises.

@@ -410,7 +410,7 @@ def test_a_host_that_started_amid_a_copy_drops_the_mix_when_the_copy_ends(shop, 
 
 @pytest.mark.parametrize("copied", ["first.onnx", "weights"])
 def test_a_mix_is_not_served_while_its_copy_lasts(shop, tmp_path, copied):
-    end = start_amid_a_copy(shop, tmp_path, copied, pause=50)
+    end = start_amid_a_copy(shop, tmp_path, copied)
     shop.await_log("may be of two versions")
     assert LOADED not in shop.host_log(0) and score_or_none(shop) is None
     end()

@@ -119,7 +119,7 @@ void AddServer(CLI::App& app) {
   command.add_flag("--prepare", flags->prepare, "Only fill the folder, for a unit to run from");
   command.get_option("--plain-networks")->remove_needs(command.get_option("--listen-http"));
   command.get_option("--http")->description(
-      "Where the coordinator serves /metrics and the live page; the routers take the next two ports");
+      "Where the coordinator serves /metrics and the live page; the router takes the next port");
   OnRun(command, [&command, flags] { return Serve(command, *flags); });
 }
 

@@ -16,8 +16,8 @@ struct ServerOptions {
   // These two are fixed once the server has a folder. Either may be empty.
   std::string name;
   std::string listen;
-  // For each role, but the server supplies the credentials. The pages take three ports in a row: the
-  // coordinator's, the matcher's and the gateway's. The probes are the gateway's.
+  // For each role, but the server supplies the credentials. The pages take two ports in a row: the
+  // coordinator's and the router's. The probes are the router's.
   NodeOptions node;
   // The server supplies its region and addresses.
   GatewayOptions gateway;

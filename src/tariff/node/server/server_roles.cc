@@ -10,7 +10,7 @@
 #include "tariff/net/errands.h"
 #include "tariff/net/log.h"
 #include "tariff/node/daemons/coordinator.h"
-#include "tariff/node/daemons/matcher.h"
+#include "tariff/node/daemons/router.h"
 #include "tariff/node/server/departure.h"
 #include "tariff/node/shortage.h"
 #include "tariff/store/guard/operations.h"
@@ -27,6 +27,7 @@ using Kind = Credential::Kind;
 // The member gives its etcd 2 s to hand over.
 constexpr Duration kStoreGrace = 4s;
 constexpr Duration kAfterStoreFailure = 1s;
+constexpr Duration kWatchPeriod = 20ms;
 // Coordinators restart this far apart, so that one always recalls what the matchers hold of a cap.
 constexpr Duration kRestartTurn = 3s;
 
@@ -51,14 +52,13 @@ ServerRoles::ServerRoles(join::MachineFolder& folder, ServerOptions options,
     : folder_(folder), options_(std::move(options)), on_failure_(std::move(on_failure)) {}
 
 ServerRoles::~ServerRoles() {
-  gateway_.reset();
-  matcher_.reset();
+  router_.reset();
   coordinator_.reset();
   if (store_) store_->Terminate(kStoreGrace);
 }
 
 bool ServerRoles::ready() const {
-  return matcher_ && matcher_->ready() && (!store_ || (coordinator_ && coordinator_->ready()));
+  return matcher_serves_ && (!store_ || (coordinator_ && coordinator_->ready()));
 }
 
 std::string ServerRoles::Own(Port port) const {
@@ -87,7 +87,7 @@ void ServerRoles::Follow(const Registry& registry) {
     FollowWithStore(registry);
     FollowWithCoordinator(registry);
   }
-  if (!gateway_) StartRouters(registry.region());
+  if (!router_) StartRouters(registry.region());
 }
 
 void ServerRoles::StartRouters(const std::string& region) {
@@ -103,8 +103,6 @@ void ServerRoles::StartRouters(const std::string& region) {
   matcher.role.region = region;
   matcher.role.update_coordinators = update;
   update(matcher.role.coordinators);
-  matcher_ = std::make_unique<NodeThread>(
-      NodeFor(1), Kind::kRouter, [matcher](Node& node) { return RunMatcher(node, matcher); }, on_failure_);
 
   GatewayOptions gateway = options_.gateway;
   gateway.listen = Own(Port::kGrpc);
@@ -113,11 +111,18 @@ void ServerRoles::StartRouters(const std::string& region) {
   gateway.role.region = region;
   gateway.role.update_coordinators = update;
   update(gateway.role.coordinators);
-  NodeOptions with_probes = NodeFor(2);
+
+  const auto run = [this, gateway, matcher](Node& node) {
+    Timer await_matcher(node.loop(), [&](Time now) {
+      matcher_serves_ = node.second->role->Serving();
+      if (!matcher_serves_) await_matcher.Set(now + kWatchPeriod);
+    });
+    await_matcher.Set(Now());
+    return RunRouter(node, gateway, matcher, nullptr);
+  };
+  NodeOptions with_probes = NodeFor(1);
   with_probes.probes = options_.node.probes;
-  gateway_ = std::make_unique<NodeThread>(
-      with_probes, Kind::kRouter, [gateway](Node& node) { return RunGateway(node, gateway, nullptr); },
-      on_failure_);
+  router_ = std::make_unique<NodeThread>(with_probes, Kind::kRouter, run, on_failure_);
 }
 
 void ServerRoles::FollowWithStore(const Registry& registry) {

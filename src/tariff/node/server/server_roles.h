@@ -70,8 +70,9 @@ class ServerRoles {
 
   Addresses peers_;
   std::unique_ptr<NodeThread> coordinator_;
-  std::unique_ptr<NodeThread> matcher_;
-  std::unique_ptr<NodeThread> gateway_;
+  // The router itself is ready only with a host, and hosts may be waiting for the server to be.
+  std::atomic<bool> matcher_serves_ = false;
+  std::unique_ptr<NodeThread> router_;
 };
 
 inline constexpr const char* kFirstPolicyFile = "first-policy.toml";

@@ -45,7 +45,7 @@ Revoking a voter is the same, but the guards wait for `store recover` once a mem
 
 The roles run on threads, but the store's member in a child process. It changes its working directory and its environment, and forks etcd.
 
-A lone voter waits 1.5 s at each restart, to hear whether the fleet has grown since its folder was copied. If the others are out of reach then, it cannot know.
+A lone voter waits 1.5 s at each restart, to hear whether the fleet has grown since its folder was copied. If the others are out of reach then, only [a mark in its folder](check-of-servers.md#an-old-folder-of-the-only-voter) tells it.
 
 ## Measured
 

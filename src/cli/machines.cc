@@ -96,6 +96,10 @@ absl::Status Revoke(const Flags& flags) {
   if (!flags.keep_secrets)
     std::cout << "machines that join from now on need the new host.secret"
               << (is_server ? " or server.secret\n" : "\n");
+  if (is_server) {
+    std::cout << "once it has stopped, run `tariff retire " << flags.name
+              << "/matcher`; until then, up to all of a cap can stay set aside for it\n";
+  }
   return absl::OkStatus();
 }
 

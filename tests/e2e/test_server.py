@@ -1,5 +1,6 @@
 """One `tariff server`, and the hosts that join it."""
 
+import resource
 import shutil
 import socket
 import ssl
@@ -22,10 +23,14 @@ def fleet(tmp_path: Path) -> Iterator[Servers]:
 
 
 def test_one_server_prices_depths_and_restarts_from_its_folder_alone(fleet: Servers) -> None:
-    fleet.found("a", "--listen-http", f"{fleet.ip('a')}:8080", "--plain-networks", "127.0.0.0/8,10.0.0.0/8")
+    ports = ["--listen-http", f"{fleet.ip('a')}:8080", "--http", f"{fleet.ip('a')}:7490"]
+    fleet.found("a", *ports, "--plain-networks", "127.0.0.0/8,10.0.0.0/8")
     fleet.host("h", *fleet.through("a", "host"))
     fleet.await_answer("a", port=8080)
     assert fleet.ask("a", value=1e-6, port=8080).headers["X-Tariff-Depth"] == "quick"
+    metrics = f"{fleet.ip('a')}:7491/metrics"
+    page = subprocess.check_output(["curl", "-s", "--noproxy", "*", metrics], text=True)
+    assert 'tariff_matcher_attached_hosts{role="matcher"} 1' in page and "tariff_gateway_kept_total" in page
     assert fleet.change("a", 2500).returncode == 0
     key = (fleet.folder / "a/host.secret").read_text().strip()[-64:]
     assert key not in fleet.log("a") + fleet.log("h")
@@ -46,6 +51,23 @@ def test_one_server_prices_depths_and_restarts_from_its_folder_alone(fleet: Serv
     assert fleet.failure("h")[0] == 0
     fleet.nodes["a"].terminate()
     assert fleet.failure("a")[0] == 0
+
+
+def test_a_lone_servers_folder_may_be_renamed_but_a_copy_waits_for_the_operator(fleet: Servers) -> None:
+    fleet.start("made", TARIFF, "server", "--prepare", "--new", fleet.policy, "--listen", fleet.ip("a"))
+    assert fleet.failure("made")[0] == 0
+    shutil.copytree(fleet.folder / "made", fleet.folder / "copy")
+    (fleet.folder / "made").rename(fleet.folder / "a")
+    fleet.restart("a")
+    fleet.await_log("a")
+    fleet.kill("a")
+
+    fleet.restart("copy")
+    fleet.await_log("copy", f"delete {fleet.folder}/copy/sole-voter")
+    assert not (fleet.folder / "copy/store").exists()
+    (fleet.folder / "copy/sole-voter").unlink()
+    fleet.await_log("copy")
+    assert (fleet.folder / "copy/sole-voter").exists()
 
 
 def test_each_mistake_in_joining_is_named_and_changes_nothing(fleet: Servers) -> None:
@@ -76,6 +98,7 @@ def test_each_mistake_in_joining_is_named_and_changes_nothing(fleet: Servers) ->
     fleet.start("c", TARIFF, "server", *fleet.through("a", "server"), "--listen", fleet.ip("c"), "--name=a")
     fleet.start("a3", TARIFF, "server", "--listen", fleet.ip("a3"))
     fleet.start("full", TARIFF, "server", "--new", fleet.policy, "--listen", fleet.ip("full"))
+    fleet.join("net", "a", "--prepare", "--plain-networks", "10.0.0/8")
     fleet.restart("a2")
     fleet.restart("empty")
     for name, code, words in [
@@ -87,6 +110,7 @@ def test_each_mistake_in_joining_is_named_and_changes_nothing(fleet: Servers) ->
         ("h2", 3, "is the folder of the host h"),
         ("b", 2, "a server joins with server.secret"),
         ("c", 3, "the server a at"),
+        ("net", 2, "is no network"),
         ("a2", 3, "not from a copy"),
         ("a3", 3, "not from a copy"),
         ("full", 3, "holds notes"),
@@ -163,3 +187,16 @@ def test_a_revoked_host_gets_no_work_and_its_secret_admits_nobody(fleet: Servers
 
     fleet.host("again", *fleet.through("a", "host"))
     fleet.await_log("again")
+
+
+def test_a_server_that_cannot_write_says_that_a_revocation_is_stored(fleet: Servers) -> None:
+    fleet.found("a")
+    fleet.join("b", "a", "--prepare")
+    assert fleet.failure("b")[0] == 0
+    # Its store's member is another process, which keeps its own limit.
+    limits = resource.prlimit(fleet.nodes["a"].pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(fleet.nodes["a"].pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    failed = fleet.run("a", "machines", "revoke", "server", "b")
+    assert failed.returncode != 0 and "the change is stored" in failed.stderr
+    resource.prlimit(fleet.nodes["a"].pid, resource.RLIMIT_FSIZE, limits)
+    wait_for(lambda: "revoked" in fleet.tariff("a", "machines", "list"), "the revocation")

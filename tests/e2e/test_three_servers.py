@@ -73,6 +73,23 @@ def test_one_is_killed_and_returns_with_an_old_folder_and_another_dies_for_good(
     assert fleet.failure("b")[0] == 7
 
 
+def test_a_copy_of_the_only_voters_folder_takes_no_change_while_the_others_are_down(fleet: Servers) -> None:
+    assert fleet.change("a", 2900).returncode == 0
+    fleet.kill("a", "b", "c")
+    # In place, so that every file which is in both keeps its inode.
+    for kept in "store", "coordinator":
+        shutil.rmtree(fleet.folder / "a" / kept)
+    shutil.copytree(fleet.folder / "alone", fleet.folder / "a", dirs_exist_ok=True)
+    fleet.restart("a")
+    fleet.await_log("a", "waits to hear from the others")
+    assert fleet.change("a", 2800, "--timeout", 1).returncode == 4
+    for name in "b", "c":
+        fleet.restart(name)
+    fleet.await_answer("a")
+    wait_for(lambda: fleet.run("a", "policy", "show").returncode == 0, "a majority")
+    assert "deadline_ms = 2900" in fleet.tariff("a", "policy", "show")
+
+
 def test_without_a_majority_changes_are_refused_until_lost_servers_are_replaced(fleet: Servers) -> None:
     assert fleet.change("a", 2900).returncode == 0
     fleet.kill("a", "b")
@@ -101,7 +118,7 @@ def test_a_revoked_server_stops_and_a_fourth_takes_its_vote(fleet: Servers) -> N
     fleet.await_answer("d")
     assert fleet.change("a", 2900).returncode == 0
     with Load(fleet, "b", "c", "d") as load:
-        fleet.tariff("b", "machines", "revoke", "server", "a")
+        assert "tariff retire a/matcher" in fleet.tariff("b", "machines", "revoke", "server", "a")
         code, log = fleet.failure("a")
         assert code == 7 and "has been revoked" in log
         fleet.await_voters("b", "c", "d")

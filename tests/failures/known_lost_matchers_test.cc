@@ -56,6 +56,31 @@ TEST(KnownBugOfLostMatchers, WithoutAPlannerOneThatDiesWithHalfOfItsHostsLeavesT
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(10s), 0), "Unanswered");
 }
 
+int64_t UnansweredIfTheNewMatcherDiesWithThePlanner(Duration after) {
+  Reshaping trial(
+      Script(14s, "cell_hosts = 6\nregions.east = { hosts = { gen2 = 12 }, rate = 100, budget = 0.5 }"));
+  std::vector<NodeId> matchers = trial.All(Kind::kMatcher);
+  const auto take_working = [&] {
+    const NodeId working = std::ranges::max(
+        matchers, {}, [&](NodeId id) { return trial.Metric(id, "tariff_matcher_attached_hosts"); });
+    std::erase(matchers, working);
+    return working;
+  };
+  trial.Until(6s);
+  trial.Stop({take_working()});
+  trial.Until(6500ms + after);
+  trial.Kill(trial.All(Kind::kCoordinator));
+  trial.Kill({take_working()});
+  trial.run().Finish();
+  return trial.Unanswered(12s);
+}
+
+// Hosts that have just moved hold no will of their new matcher's to take to an heir (rule 14).
+TEST(KnownBugOfLostMatchers, OneThatDiesWithThePlannerJustAfterItsHostsCameLeavesThemNothing) {
+  EXPECT_EQ(UnansweredIfTheNewMatcherDiesWithThePlanner(2s), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(UnansweredIfTheNewMatcherDiesWithThePlanner(250ms), 0), "Unanswered");
+}
+
 // The census may have dropped them with the host that was replaced (budget/fence.h).
 TEST(KnownBugOfLostMatchers, HostsThatWereCutOffBeforeANodeWasReplacedAreFencedOut) {
   Reshaping trial(Script(81s, "regions.east = { hosts = { gen2 = 6 }, rate = 20 }",

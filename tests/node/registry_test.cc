@@ -82,6 +82,20 @@ TEST(Registry, AReplacementKeepsTheVotersNamesAndAddresses) {
   EXPECT_TRUE(absl::IsPermissionDenied(Admit(Server("b"), /*replace=*/true, registry).status()));
 }
 
+TEST(Registry, TwoReplacementsThatServersAdmittedApartHaveOneVoteAndAreRevokedTogether) {
+  Registry first = ThreeVotersAnd();
+  Registry second = first;
+  ASSERT_TRUE(Admit(Server("b", "one"), /*replace=*/true, first).ok());
+  ASSERT_TRUE(Admit(Server("b", "two"), /*replace=*/true, second).ok());
+  Registry both = join::Merged(first, second);
+  EXPECT_THAT(VoterIds(both), ElementsAre("a", "one", "c"));
+  Registry third = both;
+  ASSERT_TRUE(Admit(Server("b", "three"), /*replace=*/true, third).ok());
+  EXPECT_THAT(VoterIds(third), ElementsAre("a", "three", "c"));
+  ASSERT_TRUE(RevokeServer("b", both).ok());
+  EXPECT_THAT(VoterIds(both), ElementsAre("a", "c"));
+}
+
 TEST(Registry, AJoinerCannotGiveItselfAVoteOrTakeAnAddress) {
   Registry registry = FleetOf({"a"});
   Machine eager = Server("b");

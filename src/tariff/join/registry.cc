@@ -93,13 +93,16 @@ std::vector<Machine> Servers(const Registry& registry) {
   for (const Machine& machine : registry.machines()) {
     if (machine.kind() == Machine::SERVER && !machine.revoked()) servers.push_back(machine);
   }
-  std::ranges::sort(servers, {}, &Machine::address);
+  std::ranges::stable_sort(servers, {}, &Machine::address);
   return servers;
 }
 
 std::vector<Machine> Voters(const Registry& registry) {
   std::vector<Machine> voters = Servers(registry);
   std::erase_if(voters, [](const Machine& server) { return !server.votes(); });
+  // Servers that cannot reach each other may each admit a replacement for the same voter. Only one can run.
+  const auto repeats = std::ranges::unique(voters, {}, &Machine::address);
+  voters.erase(repeats.begin(), repeats.end());
   return voters;
 }
 

@@ -17,6 +17,13 @@ using join::Describe;
 // Each repeated request adds some.
 constexpr int kMostSerials = 32;
 
+// A name can have two entries, as join::Voters explains.
+void RevokeName(const Machine& holder, Registry& registry) {
+  for (Machine& machine : *registry.mutable_machines()) {
+    if (machine.kind() == holder.kind() && machine.name() == holder.name()) machine.set_revoked(true);
+  }
+}
+
 Machine& EntryOf(const std::string& id, Registry& registry) {
   return *std::ranges::find(*registry.mutable_machines(), id, &Machine::id);
 }
@@ -95,7 +102,7 @@ absl::StatusOr<Machine*> Admit(const Machine& machine, bool replace, Registry& r
   entry.DiscardUnknownFields();
   entry.clear_revoked();
   entry.clear_serials();
-  if (holder != nullptr) EntryOf(holder->id(), registry).set_revoked(true);
+  if (holder != nullptr) RevokeName(*holder, registry);
   return &(*registry.add_machines() = std::move(entry));
 }
 
@@ -113,7 +120,7 @@ absl::Status Revoke(const wire::joining::Request::Revoke& request, Registry& reg
     return absl::FailedPreconditionError("the fleet cannot spare the vote of " + Describe(*machine) +
                                          "; first join servers until three vote");
   }
-  EntryOf(machine->id(), registry).set_revoked(true);
+  RevokeName(*machine, registry);
   if (request.keep_secrets()) return absl::OkStatus();
   registry.set_host_secret(registry.host_secret() + 1);
   if (request.kind() == Machine::SERVER) registry.set_server_secret(registry.server_secret() + 1);

@@ -8,10 +8,12 @@
 #include "tariff/join/enrol.h"
 #include "tariff/net/endpoint.h"
 #include "tariff/net/listener.h"
+#include "tariff/net/networks.h"
 #include "tariff/node/machine.h"
 #include "tariff/node/server/authority.h"
 #include "tariff/node/server/server.h"
 #include "tariff/node/server/server_roles.h"
+#include "tariff/node/server/sole_voter.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/store/access.h"
 #include "tariff/store/guard/programs.h"
@@ -69,6 +71,7 @@ absl::Status Found(join::MachineFolder& folder, const Machine& server, const std
   }
   absl::Status made = folder.Begin(server);
   if (made.ok()) made = WriteDurably(folder.path() / kFirstPolicyFile, *text);
+  if (made.ok()) made = ClaimSoleVote(folder.path());
   if (made.ok()) made = Authority::Found(folder, policy->regions(0).name());
   if (made.ok()) spdlog::info("made a new fleet, whose folder is {}", folder.path().string());
   return made;
@@ -97,6 +100,9 @@ std::filesystem::path ServerFolder(const std::filesystem::path& data) {
 }
 
 absl::Status Prepare(join::MachineFolder& folder, const ServerOptions& options) {
+  // The folder would remember a mistake, which would show only when a unit starts.
+  if (const auto networks = Networks::Parse(options.gateway.plain_networks); !networks.ok())
+    return networks.status();
   if (folder.identity().joined()) return CheckFits(folder, options);
   if (options.new_policy.empty() && options.join.server.empty()) {
     return absl::FailedPreconditionError(

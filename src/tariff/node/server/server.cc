@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <thread>
+#include <vector>
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
@@ -15,6 +16,7 @@
 #include "tariff/node/server/join_port.h"
 #include "tariff/node/server/registrar.h"
 #include "tariff/node/server/server_roles.h"
+#include "tariff/node/server/sole_voter.h"
 
 namespace tariff::server {
 namespace {
@@ -64,7 +66,7 @@ class Server {
       const std::stop_callback on_stop(stop, [this] { port_loop_.Stop(); });
       port_loop_.Run();
     });
-    // The folder may be from before the fleet grew, and a lone voter would then go on by itself.
+    // A snapshot of the disk from before the fleet grew shows no sign of being a copy (sole_voter.h).
     const bool may_be_old = join::Voters(folder_.registry()).size() == 1 && !folder_.identity().founds();
     follow_.Set(Now() + (may_be_old ? JoinPort::kHearsWithin : Duration::zero()));
     loop_.Run();
@@ -103,8 +105,21 @@ class Server {
     return kept;
   }
 
+  bool MayRunRoles(const Registry& registry) {
+    const std::vector<Machine> voters = join::Voters(registry);
+    if (voters.size() != 1 || voters.front().id() != folder_.identity().machine().id()) {
+      DropSoleVote(folder_.path());
+      return true;
+    }
+    if (has_sole_vote_) return true;
+    const absl::Status claimed = ClaimSoleVote(folder_.path());
+    if (!claimed.ok()) WarnRarely(std::string(claimed.message()));
+    return has_sole_vote_ = claimed.ok();
+  }
+
   void Follow(Time now) {
     const Registry registry = folder_.registry();
+    if (!MayRunRoles(registry)) return follow_.Set(Now() + kFollowPeriod);
     roles_->Follow(registry);
     if (roles_->ready() && on_ready_) std::exchange(on_ready_, nullptr)();
     if (now >= use_store_at_) {
@@ -128,6 +143,7 @@ class Server {
   Loop loop_;
   Timer follow_{loop_, [this](Time now) { Follow(now); }};
   Time use_store_at_ = kLongAgo;
+  bool has_sole_vote_ = false;
   absl::Status outcome_;
   Registrar registrar_;
   Loop port_loop_;

@@ -69,7 +69,11 @@ absl::Status StoredRegistry::Attempt(const std::string& url,
   const auto written = rpc_.Await(url, store::kTxn, Swap(*read, next.SerializeAsString()), kSilence);
   sent = sent || !written.ok();
   if (!written.ok()) return absl::UnavailableError(written.status().message());
-  return written->succeeded() ? folder_.Merge(next) : absl::AbortedError("other changes keep coming first");
+  if (!written->succeeded()) return absl::AbortedError("other changes keep coming first");
+  absl::Status kept = folder_.Merge(next);
+  if (kept.ok()) return kept;
+  return {kept.code(), absl::StrCat("the change is stored, but this server lacks it until it can write: ",
+                                    kept.message())};
 }
 
 absl::Status StoredRegistry::Change(const std::function<absl::Status(Registry&)>& edit) {

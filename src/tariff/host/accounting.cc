@@ -61,7 +61,7 @@ void Scheduler::OnFailedPart(Time now, const MeteredLanes::Running& call, const 
   Job& job = *part.job;
   if (!result.busy && result.malformed.empty()) {
     ++totals_.ranker_failures;
-    if (part.optional)
+    if (part.optional || job.joined())
       failing_.OnBatch(now, call.scorer, job.kind(), job.origin().id, true, result.lost || overran);
   }
   job.FailFrom(part.batch.begin + result.scored, result);
@@ -82,9 +82,15 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
   for (size_t index = 0; index < parts.size(); ++index) {
     const MeteredLanes::Part& part = parts[index];
     const BatchResult& result = results[index];
-    (part.optional ? totals_.optional_spend : totals_.baseline_spend) += result.took;
-    if (ledger_ != nullptr && result.took > Duration::zero())
-      ledger_->OnGrant({part.job->origin().request_id, result.started, result.took, part.optional});
+    const Duration optional = part.optional ? result.took : part.job->JoinedPart(result);
+    const Duration baseline = result.took - optional;
+    totals_.baseline_spend += baseline;
+    totals_.optional_spend += optional;
+    const uint64_t request = part.job->origin().request_id;
+    if (ledger_ != nullptr && baseline > Duration::zero())
+      ledger_->OnGrant({request, result.started, baseline, false});
+    if (ledger_ != nullptr && optional > Duration::zero())
+      ledger_->OnGrant({request, result.started + baseline, optional, true});
     Weigh(part, result, pace, stops, first, evidence);
     failed = failed || result.failed;
   }
@@ -123,7 +129,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
       job->Isolate(batch.scorer);
     } else if (result.failed) {
       OnFailedPart(now, call, parts[index], result, overran);
-    } else if (optional && result.scored > 0) {
+    } else if ((optional || job->joined()) && result.scored > 0) {
       failing_.OnBatch(now, call.scorer, job->kind(), job->origin().id, false);
     }
   }

@@ -17,6 +17,8 @@ constexpr Compute kMostQueueOverrun{4};
 constexpr float kRounding = 1.001F;
 // From this many requests in a period of writes, answers gain by waiting for each other.
 constexpr float kBusyRequests = 2;
+// From this many in a millisecond, a microsecond for each is half a percent of a core.
+constexpr float kDenseRequests = 5;
 constexpr size_t kMaxJobs = 4096;
 
 float Faded(float baseline_load, Duration idle) {
@@ -146,6 +148,7 @@ void Scheduler::Admit(Time now, JobPtr owned, bool may_bounce, bool trial) {
   ProbeStaleScorers(now, job);
   const float load = Faded(baseline_load_, now - baseline_at_);
   busy_ = load * Millis(WritePeriod(deadline_)) > kBusyRequests * typical_baseline_.amount;
+  dense_ = busy_ && load > kDenseRequests * typical_baseline_.amount;
   jobs_.UseRunningSums(busy_);
   job.Arrive(now, busy_, brevity_);
   jobs_.Add(std::move(owned));

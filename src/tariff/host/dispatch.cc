@@ -58,6 +58,57 @@ int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready
   return NextWrite(std::max(ends, std::min(AnswerMayWaitUntil(ready, job), latest)), job);
 }
 
+// Baselines wait for optional work that is this near its end.
+Duration Brief(const Workload& work) { return Rhythm::For(work.shortest).pulse * 3 / 8; }
+
+MeteredLanes::Wish WishFor(const Job& job, const Job::Ready& ready, int items, Compute fixed, bool optional) {
+  const Duration mean = FromMillis(ready.item_cost.amount * static_cast<float>(items)) + Duration(1);
+  return {.fixed = FromMillis(fixed.amount),
+          .items = mean,
+          .item = FromMillis(ready.item_cost.amount) + Duration(1),
+          .optional = optional,
+          .bound_times = ready.item_bound / ready.item_cost,
+          .worst_times = ready.item_worst / ready.item_cost,
+          .baselines = optional ? Duration{} : mean,
+          .baselines_by = BaselineMaySpreadUntil(job),
+          .exact_item = ready.item_cost,
+          .scorer = ready.scorer};
+}
+
+// `take` gives the call's part, whose items have this upper `bound`.
+[[gnu::always_inline]] inline void Start(Time now, const Workload& work, const Job& job,
+                                         const MeteredLanes::Wish& wish, const MeteredLanes::Permit& permit,
+                                         Compute bound, const auto& take) {
+  MeteredLanes::Running& call = work.lanes.Prepare(permit, wish.scorer);
+  call.parts.push_back(take());
+  call.expected = wish.fixed + permit.items;
+  call.item = wish.item;
+  call.bound = wish.fixed + FromMillis(bound.amount);
+  const Time ends = permit.start + call.expected;
+  work.lanes.Run(now, permit.lane);
+  work.lanes.ExpectQuiet(permit.lane, QuietUntil(ends, job) - ends);
+}
+
+// Returns whether it has started a joined call, or ended the job's work. The baseline waits for no meter.
+bool TryJoined(Time now, const Workload& work, Job& job) {
+  const int items = job.JoinedItems();
+  if (items == 0) return false;
+  const Job::Ready ready = job.ready().value_or(Job::Ready{});
+  // It passes all work that waits, so there must be little.
+  const Compute little{Millis(Rhythm::For(work.shortest).pulse) * static_cast<float>(work.lanes.count())};
+  if (ready.item_cost.amount * static_cast<float>(items) > Millis(Brief(work)) || work.jobs.Left() > little)
+    return false;
+  const MeteredLanes::Wish wish = WishFor(job, ready, items, {}, true);
+  MeteredLanes::Permit permit = work.lanes.Ask(now, wish);
+  if (!permit || permit.start > now || permit.items < wish.items) return false;
+  if (!work.Open(job)) return true;
+  permit.limit = std::min(permit.limit, Rhythm::For(work.shortest).patience);
+  Start(now, work, job, wish, permit, ready.item_bound * static_cast<float>(items), [&] {
+    return MeteredLanes::Part{job.Share(), job.TakeJoined(), false};
+  });
+  return true;
+}
+
 // Returns `now` if it has started a call or ended the job's work, and otherwise when to try again.
 Time TryRun(Time now, const Workload& work, Job& job) {
   const Job::Ready ready = job.ready().value_or(Job::Ready{});
@@ -65,17 +116,7 @@ Time TryRun(Time now, const Workload& work, Job& job) {
   const bool stops = work.lanes.interruptible();
   const Compute fixed = work.paces.Fixed(ready.scorer);
   int items = ItemsToTake(now, work, job, ready, fixed, stops);
-  const Duration mean = FromMillis(ready.item_cost.amount * static_cast<float>(items)) + Duration(1);
-  const MeteredLanes::Wish wish{.fixed = FromMillis(fixed.amount),
-                                .items = mean,
-                                .item = FromMillis(ready.item_cost.amount) + Duration(1),
-                                .optional = optional,
-                                .bound_times = ready.item_bound / ready.item_cost,
-                                .worst_times = ready.item_worst / ready.item_cost,
-                                .baselines = optional ? Duration{} : mean,
-                                .baselines_by = BaselineMaySpreadUntil(job),
-                                .exact_item = ready.item_cost,
-                                .scorer = ready.scorer};
+  const MeteredLanes::Wish wish = WishFor(job, ready, items, fixed, optional);
   MeteredLanes::Permit permit = work.lanes.Ask(now, wish);
   if (!permit) return permit.start;
   if (!work.Open(job)) return now;
@@ -95,14 +136,9 @@ Time TryRun(Time now, const Workload& work, Job& job) {
     }
     items = std::max(items, 1);
   }
-  MeteredLanes::Running& call = work.lanes.Prepare(permit, ready.scorer);
-  call.parts.push_back({job.Share(), job.Take(items, optional), optional});
-  call.expected = wish.fixed + permit.items;
-  call.item = wish.item;
-  call.bound = wish.fixed + FromMillis(ready.item_bound.amount * static_cast<float>(items));
-  const Time ends = permit.start + call.expected;
-  work.lanes.Run(now, permit.lane);
-  work.lanes.ExpectQuiet(permit.lane, QuietUntil(ends, job) - ends);
+  Start(now, work, job, wish, permit, ready.item_bound * static_cast<float>(items), [&] {
+    return MeteredLanes::Part{job.Share(), job.Take(items, optional), optional};
+  });
   return now;
 }
 
@@ -140,6 +176,7 @@ Time StartCalls(Time now, const Workload& work, DeepCalls& deep_calls) {
     if (job->one_call() && lanes.AnyIdle() &&
         deep_calls.Take(now, *job, lanes.Duty(now), [&] { return TryRun(now, work, *job); }))
       continue;
+    if (work.joins && lanes.AnyIdle() && TryJoined(now, work, *job)) continue;
     // Later work may pass a job that waits for its own calls, but not one that waits for the meter.
     while (ready == now && lanes.AnyIdle() && job->MayRun()) ready = TryRun(now, work, *job);
     if (job->MayRun() && ready != kNever) {
@@ -153,7 +190,7 @@ Time StartCalls(Time now, const Workload& work, DeepCalls& deep_calls) {
   if (waiting > 0) {
     // A call that is nearly done is let finish. It may overrun, and must then be interrupted after all.
     const Time latest = BaselinesWaitUntil(now, work);
-    const Time soon = std::min(latest, now + Rhythm::For(work.shortest).pulse * 3 / 8);
+    const Time soon = std::min(latest, now + Brief(work));
     const bool spared = lanes.Preempt(now, waiting, soon, quiet_until - now);
     return std::min(ready > now ? ready : kNever, spared ? latest : kNever);
   }

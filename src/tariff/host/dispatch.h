@@ -19,6 +19,8 @@ struct Workload {
   absl::FunctionRef<void(const Job& job, ScorerKey scorer, const absl::Status& status)> on_failure;
   // Whether baselines that find no lane may interrupt optional work.
   bool preempts = true;
+  // Whether a baseline may take the rest of its stage along, if that is brief. It saves the host a call.
+  bool joins = false;
 
   // Whether the job's ready items can be taken. If not, its work has ended.
   bool Open(Job& job) const;

@@ -77,6 +77,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline
       steps_(CatalogOf(pipeline, work).depth_count()),
       catalog_(&CatalogOf(pipeline, work)),
       allowed_(allowed),
+      is_copy_(work.attempt.retry),
       hold_after_(work.terms.hold_after),
       origin_(origin),
       snapshot_(snapshot.get()),
@@ -105,7 +106,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline
   if (work.bid.study || pipeline.staged() || terms.fixed_depth || !terms.later_worth.empty())
     ReadRareTerms(work);
   if (HandsOff(work)) BeginLeg(work);
-  if (catalog().one_call()) BeginAsOneCall(work.attempt.retry);
+  if (catalog().one_call()) BeginAsOneCall();
 }
 
 Job::~Job() = default;
@@ -389,6 +390,8 @@ void Job::Isolate(int scorer) {
 
 void Job::FailFrom(int item, const BatchResult& result) {
   if (call_ == OneCall::kDeep) return FailDeepCall(result, ErrorOf(result));
+  // The fault may lie past the baseline, which is therefore tried again alone.
+  if (joined_ && !has_baseline_) return Stop(result.busy ? v1::Explanation::BUSY : v1::Explanation::FAILURE);
   // Optional items may have gone along with the baseline's last, and be back before its others.
   const std::vector<Stage>& baseline = catalog().depths()[kBaseline].stages;
   if (!has_baseline_ && (baseline.size() > 1 || item < baseline.front().items))
@@ -420,15 +423,19 @@ Batch Job::Take(int items, bool optional) {
   const Depth& depth = catalog().depths()[optional ? target_ : kBaseline];
   const bool is_ready = ready_ && optional == has_baseline_;
   Progress::Claim claim = is_ready ? claim_ : progress_.Next(depth).value_or(Progress::Claim{});
-  const int scorer = depth.stages[claim.stage].scorer;
-  const bool whole = progress_.listwise(scorer);
+  const bool whole = progress_.listwise(depth.stages[claim.stage].scorer);
   const int end = claim.items.begin + items;
   if (!whole && end < ranking_->Length().value_or(claim.items.end)) claim.items.end = end;
   const Compute item = is_ready ? ready_->item_cost : Onward().value_or(Ready{}).item_cost;
-  const Compute cost = item * static_cast<float>(items);
+  joined_ = false;
+  return Hand(depth, claim, item * static_cast<float>(items), optional ? due_ : baseline_due());
+}
+
+Batch Job::Hand(const Depth& depth, const Progress::Claim& claim, Compute cost, Time due) {
+  const int scorer = depth.stages[claim.stage].scorer;
   costs_.OnTake(scorer, claim.items.size());
   progress_.Take(depth, claim);
-  if (has_baseline_) progress_.Commit();
+  if (has_baseline_ || joined_) progress_.Commit();
   steps_.Invalidate();
   Refresh();
   return {ranking_,
@@ -437,8 +444,8 @@ Batch Job::Take(int items, bool optional) {
           claim.items.end,
           FromMillis(cost.amount) + Duration(1),
           scorer,
-          whole,
-          optional ? due_ : baseline_due()};
+          progress_.listwise(scorer),
+          due};
 }
 
 void Job::NoteWarmth(int scorer, const Pace& pace) {
@@ -454,7 +461,7 @@ bool Job::Return(const Batch& batch, const BatchResult& result,
                                         .took = result.took,
                                         .timing = timing,
                                         .last = progress_.EndsStage(aim(), batch.stage)});
-  spend_.Add(result.took, has_baseline_);
+  spend_.Add(result.took, has_baseline_ ? result.took : JoinedPart(result));
   lost_a_call_ = lost_a_call_ || result.lost;
   steps_.Invalidate();
   has_baseline_ = has_baseline_ || progress_.Completes(catalog().depths()[kBaseline]);

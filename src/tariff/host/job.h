@@ -277,6 +277,19 @@ class Job final : public Pooled {
   // Adds to its final answer what a second host needs, if one is to go on.
   void HandOff(frame::Reply& reply) const;
 
+  // job_joined.cc
+  // How many items the target's first stage has, if one call may score them all, the baseline's first. Else
+  // 0.
+  int JoinedItems() const {
+    const bool fresh = ready_ && !has_baseline_ && claim_.opens && ready_->items == claim_.items.end;
+    return fresh && ready_->onward_items > 0 && MayJoin() ? ready_->items + ready_->onward_items : 0;
+  }
+  // Hands those to a lane, in place of Take.
+  Batch TakeJoined();
+  // The part of its last call's lane time that came after the baseline's items, if that call was joined.
+  Duration JoinedPart(const BatchResult& result) const { return joined_ ? PastBaseline(result) : Duration{}; }
+  bool joined() const { return joined_; }
+
   // job_one_call.cc
   bool one_call() const { return call_ != OneCall::kNo; }
   // Gives up the depths whose call would no longer end in time, on lanes that get on for the share `duty` of
@@ -340,7 +353,11 @@ class Job final : public Pooled {
   }
   // The rest of Aim, which most solutions leave nothing for.
   bool Reaim(int planned, Ledger::Step::Fate next);
-  void BeginAsOneCall(bool is_copy);
+  bool MayJoin() const;
+  Duration PastBaseline(const BatchResult& result) const;
+  // The rest of both kinds of Take.
+  Batch Hand(const Depth& depth, const Progress::Claim& claim, Compute cost, Time due);
+  void BeginAsOneCall();
   void CommitToOneCall();
   void FallBack();
   void FailDeepCall(const BatchResult& result, const absl::Status& error);
@@ -413,6 +430,9 @@ class Job final : public Pooled {
   bool lost_a_call_ = false;
   bool notes_warmth_ = true;
   bool any_listwise_ = false;
+  bool joined_ = false;
+  // Another host may have this request too.
+  bool is_copy_;
   Time arrived_;
   WriteTimes write_times_;
   std::optional<Duration> hold_after_;

@@ -9,12 +9,12 @@
 
 namespace tariff {
 
-void Job::BeginAsOneCall(bool is_copy) {
+void Job::BeginAsOneCall() {
   call_ = OneCall::kOpen;
   progress_.SetListwise(0);
   any_listwise_ = true;
   // A copy is the fallback for a call elsewhere.
-  if (is_copy && !aimed_) return Stop(v1::Explanation::FAILURE);
+  if (is_copy_ && !aimed_) return Stop(v1::Explanation::FAILURE);
   Refresh();
 }
 

@@ -18,9 +18,10 @@ class JobSpend {
     if (!tenant.empty()) tenant_ = tenant;
   }
 
-  void Add(Duration took, bool optional) {
+  // `optional` is a part of `took`.
+  void Add(Duration took, Duration optional) {
     spent_.all += took;
-    if (!optional) spent_.baseline += took;
+    spent_.baseline += took - optional;
   }
   bool has_tenant() const { return !tenant_.empty(); }
   Duration all() const { return spent_.all; }

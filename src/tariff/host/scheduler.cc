@@ -100,7 +100,8 @@ void Scheduler::Decide(Time now, bool preempts) {
     if (job.has_baseline()) failing_.OnBatch(now, scorer, job.kind(), job.origin().id, true);
     OnRankerError(now, error);
   };
-  const Workload work{lanes_, paces_, jobs_, deadline_, shortest_, on_failure, preempts};
+  const bool joins = dense_ && now >= tight_until_ && knows_places_ && lanes_.interruptible();
+  const Workload work{lanes_, paces_, jobs_, deadline_, shortest_, on_failure, preempts, joins};
   if (lanes_.batch_items() > 0) {
     retry_at_ = StartSharedCalls(now, work);
   } else {

@@ -234,6 +234,8 @@ class Scheduler {
   // Several requests come in each period of writes, so answers wait for each other.
   bool busy_ = false;
   float brevity_ = 1;
+  // So many come that the host's own processor time counts.
+  bool dense_ = false;
   bool hung_ = false;
   Time revived_at_ = kLongAgo;
   Totals totals_;

@@ -95,6 +95,11 @@ class Pace {
   // Whether the scorer has not run for so long that even the policy's figure may be what keeps it out.
   bool DueForProbe(Time now, ScorerKey key) const;
 
+  // Whether a call of the scorer was observed after that time.
+  bool ObservedSince(ScorerKey key, Time since) const {
+    const Tracker& tracker = key == baseline_ ? host_ : At(key).tracker;
+    return !tracker.fresh() && tracker.at() > since;
+  }
   bool Unmeasured(ScorerKey key) const { return (key == baseline_ ? host_ : At(key).tracker).fresh(); }
 
   // Worked out once for each change of the pace, so once for the requests that are read together.

@@ -12,6 +12,9 @@ constexpr float kOverrun = 1.5F;
 constexpr int kOverstated = 2;
 // Headroom is kept for a call to take this many times its estimate.
 constexpr int kCoveredOverrun = 10;
+// A dense host's pace hears of one call of each scorer in this time, and still finds a jump within a
+// millisecond.
+constexpr Duration kDenseSampling{200};
 
 }  // namespace
 
@@ -77,7 +80,8 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
   Pace& pace = paces_.Of(call.scorer);
   const bool stops = lanes_.interruptible();
   const bool first = !stops && pace.Unmeasured(call.scorer);
-  Evidence evidence{{.requests = call.requests, .suspect = true}};
+  const bool sampled_out = dense_ && stops && pace.ObservedSince(call.scorer, now - kDenseSampling);
+  Evidence evidence{{.requests = call.requests, .suspect = true}, !sampled_out};
   bool failed = false;
   for (size_t index = 0; index < parts.size(); ++index) {
     const MeteredLanes::Part& part = parts[index];

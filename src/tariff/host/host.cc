@@ -241,6 +241,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     uint64_t number = 0;
     const ProductShelf::Product* product = nullptr;
     Counted<SharedLoad> load;
+    // The link that was last sent that load.
+    LinkId told{};
   } write_;
   MainFeeder feeder_;
   RecentKeys recent_keys_;
@@ -514,8 +516,17 @@ void HostRole::Reply(Time now, const Job::Origin& origin, frame::Reply& reply) {
   const bool first = !run.answered();
   run.latest.Keep(reply);
   if (run.answered()) run.load = write_.load;
-  for (size_t index = 1; index < run.copies.size(); ++index) ReplyOnce(now, run.copies[index], first, reply);
-  ReplyOnce(now, run.copies.front(), first, reply);
+  const auto send = [&](const Runs::Copy& copy) {
+    // Of a dense host's write, only a link's first answer carries the load.
+    if (run.answered() && std::exchange(write_.told, copy.link) == copy.link && scheduler_.dense()) {
+      reply.load.reset();
+    } else if (run.answered() && !reply.load) {
+      reply.load = *run.load;
+    }
+    ReplyOnce(now, copy, first, reply);
+  };
+  for (size_t index = 1; index < run.copies.size(); ++index) send(run.copies[index]);
+  send(run.copies.front());
   if (!reply.provisional) runs_.End(run);
 }
 

@@ -82,6 +82,7 @@ class Scheduler {
   void MoveOveragesTo(uint32_t seat, frame::Reply& reply);
   Compute Backlog(Time now) const { return jobs_.Left(lanes_.Committed(now)) + Owed(now); }
   Price cleared() const { return knapsack_.cleared(); }
+  bool dense() const { return dense_; }
   bool hung() const { return hung_; }
   size_t size() const { return jobs_.size() + leaving_.size(); }
   const Totals& totals() const { return totals_; }

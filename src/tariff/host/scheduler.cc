@@ -19,6 +19,10 @@ constexpr float kTightBaselines = 2;
 constexpr Duration kStandsForEachJob{50};
 constexpr int kSolutionsADeadline = 10;
 constexpr int kMostSolutionsADeadline = 50;
+// A dense host may hold thousands, and solving takes about a tenth of this for each. More solutions would
+// fill its thread, and leave requests unread.
+constexpr Duration kLeastForEachJob{8};
+constexpr int kFewestSolutionsADeadline = 4;
 // Lanes are short of cores if their work takes this many times as long as the allowance would make it.
 constexpr float kShortOfCores = 1.1F;
 // After this long without a baseline, the cost of the last ones says nothing of the next.
@@ -188,10 +192,13 @@ void Scheduler::SolveKnapsack(Time now, Compute committed, const Knapsack::Terms
 }
 
 void Scheduler::Solve(Time now) {
+  const Duration least =
+      dense_ ? std::min(kLeastForEachJob * std::ssize(jobs_), shortest_ / kFewestSolutionsADeadline)
+             : Duration::zero();
   const auto stands = [&](int solutions_a_deadline) {
     const Duration by_jobs =
         std::min(kStandsForEachJob * std::ssize(jobs_), deadline_ / solutions_a_deadline);
-    return now + std::max(by_jobs, busy_ ? shortest_ / solutions_a_deadline : Duration::zero());
+    return now + std::max({by_jobs, busy_ ? shortest_ / solutions_a_deadline : Duration::zero(), least});
   };
   stands_until_ = stands(kSolutionsADeadline);
   upset_from_ = stands(kMostSolutionsADeadline);

@@ -163,5 +163,24 @@ TEST_F(LoneHost, GivesALateCopyTheSameAnswerWithoutASecondRun) {
   }
 }
 
+TEST_F(LoneHost, OnceDenseItSendsItsLoadOnlyWithTheFirstAnswerOfEachWrite) {
+  host_.SetSpeedFactor(100);
+  const auto brief = [](frame::Work& work) {
+    work.bid.item_cost_us[0] = 0.15F;
+    work.terms.hold_after = Duration::zero();
+  };
+  for (int ms = 0; ms < 600; ++ms) {
+    if (ms == 500) replies_.clear();
+    for (int request = 0; request < 10; ++request) SendWork(sent_ + 1, brief);
+    RunFor(FromMillis(1));
+  }
+  ASSERT_GT(replies_.size(), 800);
+  Time wrote_at = kLongAgo;
+  for (const frame::Reply& reply : replies_) {
+    ASSERT_TRUE(reply.outcome.answer);
+    EXPECT_EQ(reply.load.has_value(), std::exchange(wrote_at, reply.sent_at) != reply.sent_at) << reply.id;
+  }
+}
+
 }  // namespace
 }  // namespace tariff

@@ -59,7 +59,7 @@ What the busy threads did at 378,000, in % of their time. No request touches a d
 2. **The matcher's thread fills first.** It runs 66% of the time at 378,000. Its role alone takes 2 µs in a benchmark, and the process takes 11. Each turn writes to and reads from up to 16 links, and one write with its read costs about 18 µs.
 3. **Regions that are no distance apart trade requests for no gain:** 8% in a simulated run. So each matcher has twelve gateways' links to serve in each turn, most with one or two requests.
    With `--trip 100`, which keeps requests at home, 504,000 a second got 0.998, 0.998 and 0.770, at 1.5, 0.4 and 5.2% stolen. They refused 0.8 to 1.4%. At 756,000 the machine was full, and 7 to 14% were refused.
-4. **A host takes 15 µs,** where its benchmark shows about 5 without transport. We have no profile from a quiet machine to explain the rest. Cold caches are the guess, since 48 busy threads share 32 virtual cores.
+4. **A host takes 15 µs,** where its benchmark shows about 5 without transport. [A later profile](host-speed.md#the-real-process) explains the rest.
 
 So fewer instructions in the roles will gain little more. The next steps are fewer links for each turn, by a gateway and a matcher in one thread, and then shorter naps.
 

@@ -45,8 +45,9 @@ class DenseHost : public SchedulerRig {
   }
   // The items of each call so far.
   std::vector<int> Sizes() const {
-    std::vector<int> sizes;
-    for (const Call& call : calls_) sizes.push_back(call.batches.front().size());
+    std::vector<int> sizes(calls_.size());
+    std::ranges::transform(calls_, sizes.begin(),
+                           [](const Call& call) { return call.batches.front().size(); });
     return sizes;
   }
   void OnGrant(const Grant& grant) override { grants_.push_back(grant); }

@@ -8,6 +8,7 @@
 #include "tariff/host/counted.h"
 #include "tariff/host/kept_answer.h"
 #include "tariff/mesh/pooled.h"
+#include "tariff/mesh/prefetch.h"
 #include "tariff/mesh/role.h"
 
 namespace tariff {
@@ -61,7 +62,7 @@ class Runs {
   // References to runs hold until the next Open.
   Run& Open(Time now, uint64_t key, Time due);
   // Find is about to be asked for this key.
-  void Expect(uint64_t key) { __builtin_prefetch(&BucketOf(HashOf(key))); }
+  void Expect(uint64_t key) { Prefetch(BucketOf(HashOf(key))); }
   Run* Find(uint64_t key) {
     const size_t hash = HashOf(key);
     const uint64_t bucket = BucketOf(hash);

@@ -140,7 +140,7 @@ scoring, deadlines out of order, and long queues. Wake-ups, timers and clock rea
 | after, with the same transport (two runs) | 8.7, 8.3 | 6.1, 6.0 | 2.4, 2.3 | 0; 0 |
 | after, with the faster transport too | 9.2, 8.5, 7.4 | 6.8, 6.5, 5.7 | 2.8, 2.5, 2.2 | 1,346; 0; 0 |
 
-**The goal of 5.5 µs without scoring is missed, by about a fifth,** on this machine.
+**The goal of 5.5 µs without scoring is missed** on this machine. With routers' short waits, and a load average of 70, one run without sampling took 10.1 µs, of which the lab put 2.5 down to scoring. The kernel and TLS then have 18%.
 
 ### Changes that alter no decision
 

@@ -57,10 +57,24 @@ A check on real processes, by someone who had not written this, and the simulate
 | The one control machine returned from a snapshot that lacked only plans, and no restarted host ever served. | Hosts waited for the number that they remembered, and no plan comes while none serves. | They state that number, and a coordinator passes it once their last change is covered. |
 | A cut just after all coordinators restarted stopped a region for 0.6 s, in 4 of 12 seeds. | The coordinator had heard the region, but only its standby, and gave that the whole cap. The third site made this old race likely, since reports reach it last. | While it warms up, it takes no change until it has heard each matcher that has hosts. |
 | A cut took 290 ms where it had taken 130. | The simulated operators had dialled the third site. | They are given only the regions' coordinators. |
-| With most folders full, restarted hosts do not serve. | The next planner stores a version before it knows that its save will fail, and reads wait for that version. | None. Counting the folder's version as saved did not help. `KnownBugOfFullFolders.*` |
+| With most folders full, restarted hosts do not serve. | The next planner stores a version before it knows that its save will fail, and reads wait for that version. | [See below](#full-folders). |
 
 Two tests were wrong, and changed. `ShortDeadline.ACellThatReturns*` read the allowance of one host, which its matcher may park; it now asks as much of the region's sum.
 `Rolls.NoneIsBelieved*` starts hosts that must be admitted at once, so they share their region's claim.
+
+## Full folders
+
+With most folders full, the store soon holds a version that cannot be released, and every read waited for it. We compared these on paper, and built the last two.
+
+| option | why it won or lost |
+| --- | --- |
+| Release it unsaved, as 0.5.0 did. | Lost. That is the third run. |
+| Release only plans unsaved. | Lost. A host's version could fall again, and one attempted change would still block all reads. |
+| Answer with what most folders hold. | Lost. A read-only snapshot of a folder would take back a change that the store still has. `FullFolders.OldOnes*` |
+| **Answer with the released version, if a majority can have voted for no later one.** | Won. A process knows its own votes, and its predecessors' end at the version with which it caught up. |
+| **Try a save before the start, and count what the folder holds.** | Won. Restarted coordinators then store nothing, and release what they had. |
+
+Nodes still wait if a version was stored unsaved and most of the coordinators then restart, because that cannot be told from old folders. They also wait if saves hang and never fail.
 
 ## Are the changed tests as strict?
 

@@ -59,7 +59,7 @@ and seven of the eight successors of the tests that went with half of the coordi
 | `KnownBugOfChance.BaselinesThatAlmostFill*` | The same. It had also dropped its 30 seeds at 0.074, and counted refusals from before the span that it checks. | All three are mended. |
 | `ACellThatReturns*` | Any number of hosts could have no allowance. The review asked for at most one. | **Open.** That fails in all 8 phases, with two parked. A build without majorities also ran a crew of five of the seven, in the one phase that we compared. The test now allows two, which no second reader has checked. |
 | `SecondFault.ThatCloses*` | It newly excuses requests of 3,900 to 3,920 ms that first ran in central. That was found reasoned and narrow. | A corrected test. The old window fails on seed 1, by a request of 3,913 ms that ran in central, 95 ms away. |
-| `FullOnesAcknowledgeNoChange*` | It passed, and is now inverted, with a new `KnownBugOfFullFolders`. | **Open.** No change may be acknowledged, but hosts should not wait. |
+| `FullOnesAcknowledgeNoChange*` | It passed, and is now inverted, with a new `KnownBugOfFullFolders`. | The inversion stays, since releasing an unsaved change lost it. Restarted nodes now [serve what was saved](majorities.md#full-folders), and the known bug became `FullFolders.*`. |
 | `test_a_new_authority_needs_no_new_version` | A sleep of 4 s hides a new limit on restarts. | **Open.** |
 | `Handover.NorOneThatStartsInANewPodEachTime` | Its span went from 3 to 5.5 s. | A host without a claim now waits 5 s, on purpose. |
 | All that use `Cells` | Hosts share a claim that no real one gets. | **Open.** No cell runs without that. |

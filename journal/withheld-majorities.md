@@ -93,4 +93,4 @@ But a wrong fault test may only be replaced by one as strict, and [the review](r
 | Mend the faults that the other seeds show. | Right, and too long for the time that was left. Done since. |
 | **Take majorities out.** | Chosen. Without them every one of the twelve passes as it was, but for `ShortCallers.*`, whose successor was found as strict and stays. |
 
-Majorities have open bugs of their own: a version that falls after one name ran on two machines at once, hosts that wait while most folders are full, and a restore under new names while routers run.
+The bugs that majorities brought are in [the last review](review-of-replaced-tests.md#the-review-before-majorities-landed).

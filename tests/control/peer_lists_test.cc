@@ -1,6 +1,4 @@
 // The members change only when a majority of them are given another list.
-#include <gtest/gtest-spi.h>
-
 #include <numeric>
 
 #include "control/small_fleet.h"
@@ -143,20 +141,6 @@ TEST_F(PeerLists, AnEmptyFolderDoesNotTrustTheMembersOfAStoreThatHasGoneBack) {
   Restart({coordinators_[1], coordinators_[2]});
   RunFor(10s);
   EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.5);
-}
-
-// Their next planner stores a version that none can save, and reads then wait for that.
-using KnownBugOfFullFolders = PeerLists;
-TEST_F(KnownBugOfFullFolders, RestartedNodesDoNotServeWhatWasSaved) {
-  RunFor(5s);
-  for (const NodeId node : coordinators_) run_.fleet().folder(node).full = true;
-  for (const Kind kind : {Kind::kCoordinator, Kind::kMatcher, Kind::kHost}) Restart(All(kind));
-  RunFor(10s);
-  const Role& host = *run_.fleet().role(All(Kind::kHost).front());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(host.Serving()), "Serving");
-  for (const NodeId node : coordinators_) run_.fleet().folder(node).full = false;
-  RunFor(10s);
-  EXPECT_TRUE(host.Serving());
 }
 
 TEST_F(PeerLists, HalfOfAnEvenNumberIsNoMajority) {

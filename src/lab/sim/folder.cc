@@ -4,6 +4,7 @@ namespace tariff::lab::sim {
 
 void Folder::Attach(Machine& machine, CoordinatorConfig& config) {
   if (!lasts) saved = nullptr;
+  config.folder_fails = full;
   // As from a file: no signature comes back with it.
   config.load = [this](std::optional<uint64_t> fleet) -> SnapshotPtr {
     if (!saved || saved->state().fleet() != fleet.value_or(saved->state().fleet())) return nullptr;

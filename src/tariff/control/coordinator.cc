@@ -151,8 +151,8 @@ void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, wire::Messa
 void MeshCoordinator::OnReadRequest(Time now, LinkId link, const wire::ReadRequest& request) {
   // A node that has restarted may have had either history, so neither is sure to be as new.
   if (refill_.AwaitsChoice()) return;
-  store_.Read(now, [this, link, request](Time /*at*/, const absl::StatusOr<SnapshotPtr>& read) {
-    if (read.ok() && *read && !store_.Behind()) quorum_.Answer(link, request, **read);
+  store_.Read(now, [this, link, request](Time at, const absl::StatusOr<SnapshotPtr>& read) {
+    if (read.ok() && *read && !store_.Behind()) quorum_.Answer(at, link, request, **read);
   });
   // The store may be down, and is slow to say so.
   if (!IsOutsideHistory()) quorum_.Poll(now, link, request);
@@ -168,6 +168,8 @@ void MeshCoordinator::OnVersion(Time now) {
   // The folder may be that of a former fleet.
   if (in_folder_ && in_folder_->state().fleet() != self().fleet() && !config_.load(self().fleet()))
     quorum_.Start(started_at_, /*blank=*/true);
+  if (in_folder_ && in_folder_->state().fleet() == self().fleet())
+    quorum_.NoteFolder(in_folder_->version(), /*adopted=*/IdOf(in_folder_) == IdOf(snapshot()));
   in_folder_ = nullptr;
   if (changed_at_ == now && ChangeMayIdleLanes(now)) tick_at_ = now;
   stages_.Adopt(snapshot());

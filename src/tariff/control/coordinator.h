@@ -33,6 +33,8 @@ struct CoordinatorConfig {
   // gives the last saved version of a fleet, or of the last fleet, or null.
   std::function<void(const SnapshotPtr&, const Store::Callback<bool>&)> save{};
   std::function<SnapshotPtr(std::optional<uint64_t> fleet)> load{};
+  // A save was tried before the start, and failed.
+  bool folder_fails = false;
 
   // Only what makes a whole fleet at once, and so knows it to be new, leaves the identity as it is.
   bool KnowsFleetIsNew() const { return new_fleet == 1; }

@@ -38,6 +38,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     in_folder_ = config_.load(std::nullopt);
     KeepLinks(now, config_.peers);
     quorum_.Start(now, /*blank=*/!in_folder_ && !config_.KnowsFleetIsNew());
+    // With a vote it would help to store a version that it cannot save, and reads would wait for that.
+    if (in_folder_ && config_.folder_fails) quorum_.OnSaveFailed(now);
     store_.Start(now);
   }
 
@@ -203,7 +205,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   }
   // Routers turn to their neighbours otherwise, for reports too. What it cannot release is of no use to them.
   bool AnswersReads(Time now) const {
-    const bool releases = quorum_.released() == snapshot() || quorum_.CanRelease(now);
+    const bool releases = quorum_.released() == snapshot() || quorum_.CanRelease(now) ||
+                          (quorum_.IsStuckAtReleased(now) && !IsOutsideHistory());
     return releases && (store_.Reachable(now) || (quorum_.CanPoll(now) && !IsOutsideHistory()));
   }
   bool ChangeUnderWay(Time now) const { return desk_.changing() || colleagues_.AreChanging(now); }

@@ -57,6 +57,21 @@ bool Quorum::CanPoll(Time now) const {
          members_.Majority();
 }
 
+// A release of a later version would have needed the vote of one of them.
+bool Quorum::IsStuckAtReleased(Time now, Time since) const {
+  if (!released_ || !mesh_.snapshot()) return false;
+  const auto stops = [&](Version vote) { return vote != Version{} && vote <= released_->version(); };
+  const auto is_stuck = [&](const wire::Beat& word) {
+    return stops(Version{word.last_vote()}) && word.vouches() && word.echo_us() >= Stamp(since) &&
+           Replaces(mesh_.snapshot()->state(), word.tip());
+  };
+  return Count(Words(now), stops(LastVote()), is_stuck) >= members_.Majority();
+}
+
+Version Quorum::LastVote() const {
+  return save_fails_ && knows_earlier_votes_ && caught_up() ? std::max(earlier_votes_, saved_) : Version{};
+}
+
 std::string Quorum::Shortfall(Time now) const {
   const Members::Beats words = Words(now);
   std::vector<std::string> silent;
@@ -138,6 +153,8 @@ void Quorum::OnSaveFailed(Time now) {
 
 void Quorum::FillBeat(Version in_folder, wire::Beat& beat) const {
   if (Votes()) beat.set_saved_version(Number(mesh_.snapshot() ? saved_ : in_folder));
+  if (save_fails_ && !blank_) beat.set_stuck_version(Number(Kept()));
+  beat.set_last_vote(Number(LastVote()));
   members_.FillBeat(beat);
 }
 
@@ -175,7 +192,8 @@ bool Quorum::HasHeardAll() const {
 // A colleague's number may be of another history. Its last change must be one of this coordinator's, and no
 // earlier than the version's.
 bool Quorum::HasSaved(const wire::Beat& word, const Snapshot& version) const {
-  return Version{std::min(word.version(), word.saved_version())} >= version.version() &&
+  const uint64_t saved = std::max(word.saved_version(), word.stuck_version());
+  return Version{std::min(word.version(), saved)} >= version.version() &&
          word.tip().change() >= TipOf(version.state()).change() &&
          AccountsFor(mesh_.snapshot()->state(), word.tip());
 }
@@ -185,9 +203,12 @@ void Quorum::Release(Time now) {
   const Members::Beats words = Words(now);
   const auto newest = std::find_if(unreleased_.rbegin(), unreleased_.rend(), [&](const SnapshotPtr& next) {
     const auto has_saved = [&](const wire::Beat& word) { return HasSaved(word, *next); };
-    return Count(words, saved_ >= next->version(), has_saved) >= members_.Majority();
+    return Count(words, Kept() >= next->version(), has_saved) >= members_.Majority();
   });
-  if (newest == unreleased_.rend()) return FailUnsaved(now);
+  if (newest == unreleased_.rend()) {
+    AnswerStuckReads(now);
+    return FailUnsaved(now);
+  }
   released_ = *newest;
   released_at_ = now;
   unreleased_.erase(unreleased_.begin(), newest.base());
@@ -201,6 +222,18 @@ bool Quorum::TryToSend(Waiting& waiting) {
   if (!released_ || waiting.version > released_->version()) return false;
   network_.Send(waiting.link, std::move(waiting.message));
   return true;
+}
+
+void Quorum::AnswerStuckReads(Time now) {
+  if (waiting_.empty() || !IsStuckAtReleased(now)) return;
+  for (Waiting& waiting : std::exchange(waiting_, {})) {
+    if (waiting.message.has_read_reply() && IsStuckAtReleased(now, waiting.asked_by)) {
+      *waiting.message.mutable_read_reply() = AnswerRead(network_.notary(), waiting.request, *released_);
+      network_.Send(waiting.link, std::move(waiting.message));
+    } else {
+      waiting_.push_back(std::move(waiting));
+    }
+  }
 }
 
 // Folders that fail are not mended in a moment, so operators are told the cause in place of a timeout.
@@ -219,24 +252,23 @@ void Quorum::FailUnsaved(Time now) {
   }
 }
 
-void Quorum::SendAfter(Version version, LinkId link, wire::Message message) {
-  Waiting next{version, link, std::move(message)};
+void Quorum::Send(Waiting next) {
   if (TryToSend(next)) return;
   std::erase_if(waiting_, [&](const Waiting& earlier) {
-    return earlier.link == link && earlier.message.has_read_reply() &&
+    return earlier.link == next.link && earlier.message.has_read_reply() &&
            earlier.message.read_reply().id() != next.message.read_reply().id();
   });
   const auto same = [&](const Waiting& earlier) {
-    return earlier.link == link && earlier.message.has_read_reply() && earlier.version <= version;
+    return earlier.link == next.link && earlier.message.has_read_reply() && earlier.version <= next.version;
   };
   if (std::ranges::none_of(waiting_, same)) waiting_.push_back(std::move(next));
 }
 
-void Quorum::Answer(LinkId link, const wire::ReadRequest& request, const Snapshot& found) {
+void Quorum::Answer(Time now, LinkId link, const wire::ReadRequest& request, const Snapshot& found) {
   if (mesh_.FindPeer(link) == nullptr) return;
   wire::Message message;
   *message.mutable_read_reply() = AnswerRead(network_.notary(), request, found);
-  SendAfter(found.version(), link, std::move(message));
+  Send({found.version(), link, std::move(message), request, now});
 }
 
 void Quorum::OnLinkGone(LinkId link) {
@@ -310,13 +342,16 @@ void Quorum::FinishPoll(Time now) {
       blank_ = blank_ && !ends_blank;
       polled_ = !blank_;
     } else {
-      Answer(link, request, *mesh_.snapshot());
+      Answer(now, link, request, *mesh_.snapshot());
     }
   }
   StartPoll(now);
 }
 
 void Quorum::OnTick(Time now) {
+  // Its folder may be old, so only the version with which it caught up bounds those.
+  if (caught_up() && mesh_.snapshot() && !std::exchange(knows_earlier_votes_, true))
+    earlier_votes_ = std::max(earlier_votes_, mesh_.version());
   Release(now);
   if (!served_.empty()) FinishPoll(now);
   if (!served_.empty() && now >= asked_at_ + kAskAgain) AskColleagues(now);

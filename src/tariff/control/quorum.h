@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "absl/functional/function_ref.h"
@@ -20,6 +22,9 @@ namespace tariff {
 // A folder may be old, so a coordinator answers polls only once it has caught up since its start. One whose
 // folder was empty is *blank*. It may have lost a vote, so the store's word is not enough: it has no vote
 // until it has polled a majority of the others, or has heard every member.
+//
+// While most folders take no writes, nothing more is released. Reads then get the released version, once a
+// majority have said that they have voted for no later one.
 class Quorum {
  public:
   // A colleague's beat counts for this long, since it may restart with another folder.
@@ -31,6 +36,11 @@ class Quorum {
   void Start(Time now, bool blank) {
     started_at_ = now;
     blank_ = blank;
+  }
+  // What its folder held at the start, and whether that is the coordinator's first version.
+  void NoteFolder(Version held, bool adopted) {
+    earlier_votes_ = held;
+    if (adopted) found_saved_ = held;
   }
   // The coordinator has a newer version.
   void OnVersion(Time now);
@@ -60,6 +70,8 @@ class Quorum {
   bool HearsMajority(Time now) const;
   bool CanRelease(Time now) const;
   bool CanPoll(Time now) const;
+  // Whether so many folders have failed, by words since that time, that no later version has been released.
+  bool IsStuckAtReleased(Time now, Time since = kLongAgo) const;
   // Why it cannot release, in words for an operator.
   std::string Shortfall(Time now) const;
   // Its version is as new as any that was released on the word of its predecessors.
@@ -95,15 +107,20 @@ class Quorum {
   // then.
   Time current_at() const { return current_at_; }
   // Answers it with what the store or a poll has found.
-  void Answer(LinkId link, const wire::ReadRequest& request, const Snapshot& found);
+  void Answer(Time now, LinkId link, const wire::ReadRequest& request, const Snapshot& found);
   // Sends the message once the version is released, and routers have been sent it.
-  void SendAfter(Version version, LinkId link, wire::Message message);
+  void SendAfter(Version version, LinkId link, wire::Message message) {
+    Send({version, link, std::move(message)});
+  }
 
  private:
   struct Waiting {
     Version version{};
     LinkId link{};
     wire::Message message;
+    // Of a read: the request, which came no later than `asked_by`.
+    wire::ReadRequest request{};
+    Time asked_by{};
   };
   // The latest question of each link. The coordinator itself asks as link 0.
   using Askers = std::map<LinkId, wire::ReadRequest>;
@@ -121,7 +138,13 @@ class Quorum {
   bool HasSaved(const wire::Beat& word, const Snapshot& version) const;
   void Announce(Time now);
   void Release(Time now);
+  // The newest version that its folder is known to hold.
+  Version Kept() const { return save_fails_ ? std::max(saved_, found_saved_) : saved_; }
+  // `Beat.last_vote`, or 0.
+  Version LastVote() const;
+  void Send(Waiting next);
   bool TryToSend(Waiting& waiting);
+  void AnswerStuckReads(Time now);
   void FailUnsaved(Time now);
   // Those that have answered the poll with a version that the coordinator has, or has passed.
   std::set<std::string> Answered() const;
@@ -145,7 +168,11 @@ class Quorum {
   Time released_at_ = kNever;
   // The newest that this process has put in its folder.
   Version saved_{};
+  Version found_saved_{};
   bool save_fails_ = false;
+  // No predecessor has voted for a higher version. That is sure only once `knows_earlier_votes_`.
+  Version earlier_votes_{};
+  bool knows_earlier_votes_ = false;
   std::deque<SnapshotPtr> unreleased_;
   std::vector<Waiting> waiting_;
 

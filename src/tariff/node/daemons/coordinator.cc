@@ -29,6 +29,7 @@ void UseFolder(const store::LastVersion& disk, const Loop& loop, CoordinatorConf
   config.load = [disk](std::optional<uint64_t> fleet) {
     return disk.Load(fleet ? *fleet : disk.LastFleet());
   };
+  if (const SnapshotPtr last = config.load(std::nullopt)) config.folder_fails = !disk.Save(*last).ok();
   config.save = [disk, post = loop.Poster(), works = std::make_shared<bool>(true), logged = std::string()](
                     const SnapshotPtr& version, const Store::Callback<bool>& done) mutable {
     if (const std::string members = ListMembers(*version); std::exchange(logged, members) != members)

@@ -27,11 +27,22 @@ It now holds the version, the last change and the claim, and binds a host that h
 Two unnamed hosts of one machine could lower the file that they share, by reading and writing it at once. A lock would let a paused host stop the other.
 So a write now makes a file whose name is its content, and then removes only lesser ones.
 
-## What is still wrong
+## A name on two machines at once
 
 A check on real processes made a version fall from 15 to 13, with every disk sound. The host had once been moved by starting it on B before stopping it on A.
 A's process saw the claim that was raised for B, took it for any other host's, and stored it. So both machines had the claim. Later the host went from A to B and back within 5 s, while A's matcher was cut off, and waited on neither.
-`KnownBugOfOverlaps.*` shows the second half.
 
-A claim must say who asked for it: a host then drops its own if it is named without having asked, or has skipped a raise. That needs names in reports and versions, and is not built.
-To inherit a claim only within 5 s would be simpler, but delays every return from an outage, and still misses a fresh overlap.
+| option, compared on paper | why it won or lost |
+| --- | --- |
+| Inherit a claim only within 5 s. | Lost. It delays every return from an outage, and still misses a fresh overlap. |
+| A raise marks buckets of names. | Lost. Two hosts of one bucket would take each other's claim for ever. |
+| A raise lists names. | Lost. Two processes that ask at once would both have the claim. |
+| **A raise lists tickets, of 40 bits for the name and 24 for the process.** | Won. A host drops its claim when a namesake's ticket is listed, and asks again. |
+
+A region's list keeps at most 512 tickets, for 32 versions, so a settled fleet's versions carry none. A host that has missed a forgotten raise asks again too. Matchers search the list, and hosts get two numbers.
+While two namesakes run, they take the claim from each other in turn, and the one that stays ends with it.
+
+## What is still wrong
+
+A host has no claim for a second or two after it first serves on a machine, and cannot restart without coordinators if they all die in that time. Release 0.5.0 could. `KnownBugOfClaims.*` shows it.
+To serve only with a claim would close that, but no new host could then start while the store is down.

@@ -65,4 +65,4 @@ and seven of the eight successors of the tests that went with half of the coordi
 | All that use `Cells` | Hosts share a claim that no real one gets. | **Open.** No cell runs without that. |
 | `ForgottenRestore`, `ForkedStore` | They now clear the hosts' memory. | **Open.** They do not also run with it kept. |
 
-Also open: a host's version can fall after one name ran on two machines at once, and a restore under new names while routers run. A check on real processes once reported that a host had served version 0, which is not traced.
+A version that fell after one name ran on two machines at once [is mended](host-claims.md#a-name-on-two-machines-at-once). Still open: a restore under new names while routers run. A check on real processes once reported that a host had served version 0, which is not traced.

@@ -17,7 +17,11 @@ class Handover : public ::testing::Test {
     options.folders_last = false;
     options.parts.host = [this](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
                                 Ledger* ledger) {
-      if (config.number == kMoved && !matchers_.empty()) {
+      if (config.number == kSpare && namesake_) {
+        config.number = kMoved;
+        config.matchers = trial_->run().fleet().layout().Addresses(trial_->cell(0).matchers);
+        config.last_version = namesake_;
+      } else if (config.number == kMoved && !matchers_.empty()) {
         config.matchers = matchers_;
         // They would lead it past matchers that are cut off.
         config.coordinators.clear();
@@ -149,12 +153,30 @@ class Handover : public ::testing::Test {
     }
     return trial_->Serving(host());
   }
+  // The host runs on another machine, and starts on its own before it stops there. Returns that one's memory.
+  std::shared_ptr<VersionMemory> Overlap() {
+    const NodeId spare = trial_->Find(Kind::kHost, kSpare);
+    trial_->engine().Kill(host());
+    namesake_ = std::make_shared<VersionMemory>();
+    trial_->Restart({spare});
+    Wait(8s);
+    EXPECT_NE(namesake_->Load(trial_->newest().fleet()).claim, Version{});
+    RestartIn(1);
+    Wait(8s);
+    auto memory = std::exchange(namesake_, nullptr);
+    trial_->engine().Kill(spare);
+    Wait(3s);
+    return memory;
+  }
   double Reversions() {
     trial_->Finish();
     return trial_->Figure("host_version_reversions");
   }
 
   static constexpr uint32_t kMoved = 2;
+  static constexpr uint32_t kSpare = 3;
+  // If set, the spare host's machine runs the moved one's name, with this memory.
+  std::shared_ptr<VersionMemory> namesake_;
   std::vector<std::string> matchers_;
   // The memory of the machine on which it next starts, if that is not its first.
   std::shared_ptr<VersionMemory> other_machine_;
@@ -357,21 +379,39 @@ TEST_F(Handover, NorOneThatBothMachinesRemember) {
   EXPECT_EQ(Reversions(), 0);
 }
 
-// A process that overlaps with its successor takes the claim that is raised for that one, like any other.
-using KnownBugOfOverlaps = Handover;
-TEST_F(KnownBugOfOverlaps, AVersionFallsIfBothMachinesHaveTheClaim) {
-  Begin(52s, 400);
-  const auto overlapped = other_machine_ = std::make_shared<VersionMemory>();
-  RestartIn(1);
-  Wait(8s);
-  other_machine_ = nullptr;
-  RestartIn(1);
-  Wait(8s);
-  const wire::State& newest = trial_->newest();
-  overlapped->Store(newest.fleet(), {.claim = Version{newest.host_claims().at("east")}});
+// The other machine's process sees the claim that is granted to its successor.
+TEST_F(Handover, NorOneThatOnceRanOnBothMachinesAtOnce) {
+  Begin(56s, 400);
+  const auto overlapped = Overlap();
   outwaits_vows_ = false;
-  ServesAfterAMissedMove({0}, overlapped);
-  KNOWN_TO_FAIL(EXPECT_EQ(Reversions(), 0));
+  EXPECT_TRUE(ServesAfterAMissedMove({0}, overlapped));
+  EXPECT_EQ(Reversions(), 0);
+}
+
+TEST_F(Handover, OfTwoProcessesInOneNameOnlyTheLastToRunKeepsTheClaim) {
+  Begin(30s, 400);
+  const auto overlapped = Overlap();
+  const wire::State& newest = trial_->newest();
+  EXPECT_LT(overlapped->Load(newest.fleet()).claim, Version{newest.host_claims().at("east").last()});
+  trial_->Kill(trial_->All(Kind::kCoordinator));
+  trial_->Restart({host()});
+  Wait(3s);
+  EXPECT_TRUE(trial_->Serving(host()));
+}
+
+// Release 0.5.0 had no claims, and so served here.
+using KnownBugOfClaims = Handover;
+TEST_F(KnownBugOfClaims, AHostThatIsNewToItsMachineCannotRestartIfThePlannerDiesAsItBeginsToServe) {
+  Begin(25s, 400);
+  other_machine_ = std::make_shared<VersionMemory>();
+  RestartIn(1);
+  for (int step = 0; step < 800 && !trial_->Serving(host()); ++step) Wait(10ms);
+  ASSERT_TRUE(trial_->Serving(host()));
+  trial_->Kill(trial_->All(Kind::kCoordinator));
+  Wait(3s);
+  RestartIn(1);
+  Wait(8s);
+  KNOWN_TO_FAIL(EXPECT_TRUE(trial_->Serving(host())));
 }
 
 TEST_F(Handover, AMovedHostSoonServes) {

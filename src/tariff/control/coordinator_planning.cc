@@ -7,6 +7,7 @@
 #include "tariff/admin/power_caps.h"
 #include "tariff/control/host_claims.h"
 #include "tariff/control/mesh_coordinator.h"
+#include "tariff/membership/claims.h"
 
 namespace tariff {
 namespace {
@@ -47,12 +48,15 @@ void MeshCoordinator::Govern(Time now) {
     NameMembers(*members, *next);
   }
   if (next || now >= std::max(warm_at_, published_at_ + kClaimsPeriod)) {
-    for (const std::string& region : RegionsThatWantClaims(now, *snapshot(), reports_)) {
+    for (const auto& [region, tickets] : WantedClaims(now, *snapshot(), reports_)) {
       if (!next) next = NextVersion();
-      (*next->mutable_host_claims())[region] = next->version();
+      membership::GrantClaims(tickets, Version{next->version()}, (*next->mutable_host_claims())[region]);
     }
   }
-  if (next) Publish(now, *std::move(next), hearing);
+  if (!next) return;
+  for (auto& [region, claims] : *next->mutable_host_claims())
+    membership::ForgetOldClaims(Version{next->version()}, claims);
+  Publish(now, *std::move(next), hearing);
 }
 
 void MeshCoordinator::MakeDueChange(Time now) {

@@ -62,12 +62,13 @@ void CatchingUp::OnBeat(Time now, const wire::Beat& beat) {
   if (as_of > claims_as_of_ && as_of <= host_.version()) {
     claims_as_of_ = as_of;
     last_claim_ = std::max(last_claim_, std::min(Version{beat.last_claim()}, as_of));
+    standing_ = {Version{beat.own_claim()}, Version{beat.rival_claim()}};
   }
   if (first_version_ == Version{}) return;
-  has_claim_ = has_claim_ || last_claim_ > first_version_;
+  const bool has_name = standing_.Granted() || (HasClaim() && standing_.rival <= claim_);
+  claim_ = has_name ? last_claim_ : Version{};
   // A version's last change and claim come after it, in a beat.
-  if (host_.tip().version() > stored_.tip.version() || (has_claim_ && last_claim_ > stored_.claim))
-    Remember(now);
+  if (host_.tip().version() > stored_.tip.version() || claim_ > stored_.claim) Remember(now);
 }
 
 void CatchingUp::OnRead(const Peer& matcher, const wire::ReadReply& reply) {
@@ -87,8 +88,8 @@ void CatchingUp::FillBeat(Time now, const Peer& matcher, wire::Beat& beat) {
     beat.mutable_uncapped()->set_hosts(kept->second.hosts);
     beat.mutable_uncapped()->set_age_us((now - kept->second.given_after).count());
   }
-  if (!contacts_.empty()) *beat.mutable_vow() = vows_.Make(now, has_claim_ ? host_.version() : Version{});
-  beat.set_wants_claim(caught_up && !has_claim_ && (!contacts_.empty() || last_claim_ != Version{}));
+  if (!contacts_.empty()) *beat.mutable_vow() = vows_.Make(now, HasClaim() ? host_.version() : Version{});
+  beat.set_wants_claim(caught_up && !HasClaim() && (!contacts_.empty() || last_claim_ != Version{}));
   // A matcher then answers whether its version has that change, and tells the coordinators if not.
   if (!caught_up && remembered_ && remembered_->tip.change() != 0) *beat.mutable_tip() = remembered_->tip;
   // If only plans were lost, the coordinators just pass this number.
@@ -100,7 +101,7 @@ void CatchingUp::FillBeat(Time now, const Peer& matcher, wire::Beat& beat) {
 
 void CatchingUp::Remember(Time now) {
   remembered_at_ = now;
-  stored_ = {host_.version(), host_.tip(), has_claim_ ? last_claim_ : Version{}};
+  stored_ = {host_.version(), host_.tip(), claim_};
   if (memory_ != nullptr) memory_->Store(host_.self().fleet(), stored_);
 }
 
@@ -126,7 +127,7 @@ bool CatchingUp::CaughtUp(Time now) {
     return false;
   }
   first_version_ = host_.version();
-  has_claim_ = InheritsClaim();
+  if (InheritsClaim()) claim_ = last_claim_;
   return true;
 }
 

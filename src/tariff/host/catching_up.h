@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "tariff/host/version_memory.h"
+#include "tariff/membership/claims.h"
 #include "tariff/membership/vows.h"
 #include "tariff/mesh/mesh_role.h"
 
@@ -68,6 +69,7 @@ class CatchingUp {
   // When it may serve, as far as is known. kNever until a read or its matchers vouch for its version.
   Time CurrentAt() const;
   bool AreVowsKept() const;
+  bool HasClaim() const { return claim_ != Version{}; }
   bool InheritsClaim() const { return last_claim_ != Version{} && remembered_->claim == last_claim_; }
   void OnBeat(Time now, const wire::Beat& beat);
   void OnRead(const Peer& matcher, const wire::ReadReply& reply);
@@ -84,10 +86,12 @@ class CatchingUp {
   Remembered stored_;
   // That with which it caught up, or 0.
   Version first_version_{};
-  // Its region's `State.host_claims`, as of a version.
+  // Its region's claims, as of a version.
   Version last_claim_{};
+  membership::Standing standing_;
   Version claims_as_of_{};
-  bool has_claim_ = false;
+  // The region's last claim, while its machine has the name. Otherwise 0.
+  Version claim_{};
   std::string nonce_ = host_.SecretFor("read");
   std::vector<std::string> contacts_;
   membership::Vows vows_;

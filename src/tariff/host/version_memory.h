@@ -14,7 +14,7 @@ struct Remembered {
   Version version{};
   // Their last operator's change.
   wire::LineageTip tip{};
-  // The `State.host_claims` under which the machine last had the host's name, or 0.
+  // The `HostClaims.last` under which the machine last had the host's name, or 0.
   Version claim{};
 
   void Merge(const Remembered& other) {

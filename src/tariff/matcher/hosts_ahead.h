@@ -9,10 +9,10 @@
 
 namespace tariff {
 
-// `CellReport.claim_above` for this host, or 0.
+// The number that a starting host remembers, if `own` is lower and yet has its changes. Otherwise 0.
 inline uint64_t NumberToPass(const Peer& host, const Snapshot& own) {
   const wire::Beat& beat = host.beat;
-  if (beat.wants_claim()) return Version{beat.first_version()} <= own.version() ? beat.first_version() : 0;
+  if (beat.wants_claim()) return 0;
   const bool remembers_more = !beat.vouches() && Version{beat.tip().version()} > own.version();
   return remembers_more && Replaces(own.state(), beat.tip()) ? beat.tip().version() : 0;
 }

@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "tariff/matcher/host_claims.h"
 #include "tariff/matcher/host_links.h"
 #include "tariff/matcher/hosts_ahead.h"
 #include "tariff/matcher/leased_budget.h"
@@ -337,9 +338,7 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
     if (depth_ceiling_ > 0 && depth_ceiling_ < beat.ceiling())
       beat.mutable_sublease()->set_baselines_only(1 - depth_ceiling_ / beat.ceiling());
     vows_.Answer(now, started_at_, peer.beat, beat);
-    const auto& claims = snapshot()->state().host_claims();
-    if (const auto last = claims.find(self().region()); last != claims.end())
-      beat.set_last_claim(last->second);
+    TellStanding(peer, ClaimsIn(*snapshot(), self().region()), beat);
     if (!peer.beat.vouches() && Replaces(snapshot()->state(), peer.tip()))
       beat.set_covered_change(peer.tip().change());
     orders_.StateTenants(peer, beat);
@@ -524,9 +523,11 @@ void Matcher::SendReport(Time now, Duration unless_within) {
   orders_.warm_hosts().Describe(report);
   roster_.NameHosts(
       now, [&](const Peer& host) { return hosts_ahead_.Has(host, *snapshot()); }, report);
+  const wire::HostClaims& claims = ClaimsIn(*snapshot(), self().region());
   for (const Peer* host : peers()) {
-    if (host->Is(wire::Hello::HOST))
-      report.set_claim_above(std::max(report.claim_above(), NumberToPass(*host, *snapshot())));
+    if (!host->Is(wire::Hello::HOST)) continue;
+    report.set_claim_above(std::max(report.claim_above(), NumberToPass(*host, *snapshot())));
+    AskForClaim(*host, claims, report);
   }
   // One that takes none of its versions cannot join its roster.
   for (const Peer* host : peers()) {

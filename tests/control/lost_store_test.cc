@@ -52,7 +52,8 @@ class ForkedStore : public SmallFleet {
     request.mutable_change()->mutable_budget()->set_share(share);
     return Ask(request).changed().version();
   }
-  void Fork(int lost_changes, bool hosts_too = false) {
+  enum class Hosts { kRunOn, kRestart, kReboot };
+  void Fork(int lost_changes, Hosts hosts = Hosts::kRunOn) {
     Change(0.9);
     const size_t old_disk = store().versions().size();
     for (int step = 1; step <= lost_changes; ++step) Change(step == lost_changes ? 0.8 : 0.9 - step * 0.001);
@@ -62,9 +63,9 @@ class ForkedStore : public SmallFleet {
     std::vector<NodeId> restarted(coordinators_.begin(), coordinators_.end() - 1);
     for (const Kind kind : {Kind::kMatcher, Kind::kGateway})
       std::ranges::copy(All(kind), back_inserter(restarted));
-    for (const NodeId host : hosts_too ? All(Kind::kHost) : std::vector<NodeId>()) {
+    for (const NodeId host : hosts != Hosts::kRunOn ? All(Kind::kHost) : std::vector<NodeId>()) {
       restarted.push_back(host);
-      run_.fleet().ClearMemory(host);
+      if (hosts == Hosts::kReboot) run_.fleet().ClearMemory(host);
     }
     for (const NodeId node : paused_) {
       std::erase(restarted, node);
@@ -131,7 +132,7 @@ TEST_P(ForkedStoreThatLost, TakesBackTheLostChangesIfTheOperatorKeepsThose) {
 }
 
 TEST_F(ForkedStore, TakesNoChangeAndGoesOnLeasingUntilTheOperatorHasChosen) {
-  Fork(30, /*hosts_too=*/true);
+  Fork(30, Hosts::kReboot);
   ASSERT_GT(Change(0.7), 0);
   engine().Resume(late_);
   RunFor(15s);
@@ -141,6 +142,18 @@ TEST_F(ForkedStore, TakesNoChangeAndGoesOnLeasingUntilTheOperatorHasChosen) {
   run_.Ask(request, [](Time, const wire::AdminResponse&) {});
   RunFor(5s);
   EXPECT_EQ(store().newest()->version(), stored);
+  EXPECT_NEAR(Metric(Kind::kHost, "tariff_host_allowance") / 6, 0.7, 0.01);
+}
+
+TEST_F(ForkedStore, HostsThatRememberTheLostChangesServeOnlyOnceTheOperatorHasChosen) {
+  Fork(30, Hosts::kRestart);
+  ASSERT_GT(Change(0.7), 0);
+  RunFor(8s);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0);
+  EXPECT_EQ(BudgetAfterKeepingTheStores(), 0.7);
+  RunFor(8s);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
+  EXPECT_GT(store().newest()->version(), lost_);
   EXPECT_NEAR(Metric(Kind::kHost, "tariff_host_allowance") / 6, 0.7, 0.01);
 }
 

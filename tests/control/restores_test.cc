@@ -296,36 +296,49 @@ TEST_F(BlindRestore, GivesUpAnEarlierChangeThatReturnsWhateverTheClocksSaid) {
   EXPECT_GT(Metric(Kind::kHost, "tariff_version") / 6, static_cast<double>(kRightClock));
 }
 
-// The store forgets the first restore by a second one, or by an old disk.
-class ForgottenRestore : public Restores, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(, ForgottenRestore, testing::Bool());
+// The store forgets the first restore by a second one, or by an old disk. The hosts' machines may remember
+// it.
+class ForgottenRestore : public Restores, public testing::WithParamInterface<std::tuple<bool, bool>> {};
+INSTANTIATE_TEST_SUITE_P(, ForgottenRestore, testing::Combine(testing::Bool(), testing::Bool()));
 
 TEST_P(ForgottenRestore, UndoesNoLaterChangeWhenARouterReturnsWithIt) {
   const SnapshotPtr backup = store().newest();
   const size_t old_disk = store().versions().size();
   ASSERT_TRUE(RestoreCopy(backup->version(), kFastClock / 1000).has_changed());
   RunFor(2s);
+  const wire::LineageTip first = TipOf(store().newest()->state());
   const NodeId away = All(Kind::kGateway).back();
   engine().Pause(away);
   std::vector<NodeId> others = AllNodes();
   std::erase(others, away);
-  GetParam() ? RestoreStore(backup, kRightClock) : store().Rewind(old_disk);
-  for (const NodeId host : All(Kind::kHost)) run_.fleet().ClearMemory(host);
+  const auto [restored, hosts_remember] = GetParam();
+  restored ? RestoreStore(backup, kRightClock) : store().Rewind(old_disk);
+  for (const NodeId host : All(Kind::kHost)) {
+    if (!hosts_remember) run_.fleet().ClearMemory(host);
+  }
   Restart(others);
   RunFor(5s);
   // Otherwise they would know which restore came last.
   Restart(coordinators_);
   RunFor(3s);
   const Version cut{SetBudget(0.5)};
+  // Unless hosts showed it to them while they knew, and so the second restore gave it up.
+  const bool settled = Replaces(store().newest()->state(), first);
+  EXPECT_EQ(settled, restored && hosts_remember);
   engine().Resume(away);
   RunFor(6s);
   EXPECT_EQ(StoredBudget(), 0.5);
   for (const NodeId matcher : All(Kind::kMatcher))
     EXPECT_EQ(Node(matcher).snapshot()->policy().fleet_budget(), 0.5);
-  EXPECT_THAT(StatusAt(coordinators_[0]).store_awaits(), HasSubstr("the other history"));
-  ASSERT_TRUE(RestoreCopy(cut).has_changed());
+  if (!settled) {
+    EXPECT_THAT(StatusAt(coordinators_[0]).store_awaits(), HasSubstr("the other history"));
+    ASSERT_TRUE(RestoreCopy(cut).has_changed());
+  }
   RunFor(3s);
   EXPECT_EQ(Node(away).snapshot()->policy().fleet_budget(), 0.5);
+  RunFor(8s);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
+  EXPECT_GT(Metric(Kind::kHost, "tariff_version") / 6, static_cast<double>(kFastClock));
 }
 
 TEST_F(Restores, RoutersThatHoldAnEarlierOneTakeTheNextThoughTheyWereNotHeard) {

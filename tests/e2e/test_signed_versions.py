@@ -4,7 +4,6 @@ import os
 import socket
 import ssl
 import struct
-import time
 import zlib
 
 from harness import wait_for
@@ -74,8 +73,8 @@ def test_a_stolen_router_key_gives_no_node_a_false_version(fleet):
 
 
 def test_a_new_authority_needs_no_new_version(fleet):
-    # A host restarts without coordinators only once a planner has stored its claim.
-    time.sleep(4)
+    # A host restarts without coordinators only once a planner has stored its claim: KnownBugOfClaims.*.
+    wait_for(lambda: all("\ntariff_host_claimed 1" in host.get() for host in fleet.find("host", "east")))
     for member in fleet.find("store"):
         member.stop()
     new = fleet.folder / "new"

@@ -18,7 +18,8 @@ bool Lists(const wire::Policy& policy, const std::string& host) {
   return false;
 }
 
-sim::Options Deploying(const PolicyEdit& first, const std::shared_ptr<wire::Policy>& deployed) {
+sim::Options Deploying(const PolicyEdit& first, Cells::Claims claims,
+                       const std::shared_ptr<wire::Policy>& deployed) {
   sim::Options options = WithFirstPolicy([=](wire::Policy& policy) {
     if (first) first(policy);
     *deployed = policy;
@@ -31,13 +32,14 @@ sim::Options Deploying(const PolicyEdit& first, const std::shared_ptr<wire::Poli
       config.matchers = config.coordinators = {};
     return MakeHost(std::move(config), network, ranker, lanes, ledger);
   };
-  return SharingClaims(std::move(options));
+  return claims == Cells::Claims::kShared ? SharingClaims(std::move(options)) : options;
 }
 
 }  // namespace
 
-Cells::Cells(Scenario scenario, const PolicyEdit& first, const std::shared_ptr<wire::Policy>& deployed)
-    : Reshaping(std::move(scenario), Deploying(first, deployed)), deployed_(deployed) {}
+Cells::Cells(Scenario scenario, const PolicyEdit& first, Claims claims,
+             const std::shared_ptr<wire::Policy>& deployed)
+    : Reshaping(std::move(scenario), Deploying(first, claims, deployed)), deployed_(deployed) {}
 
 std::vector<NodeId> Cells::ListedOnlyBy(const wire::Policy& one, const wire::Policy& other) {
   std::vector<NodeId> hosts = All(Kind::kHost);

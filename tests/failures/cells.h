@@ -19,8 +19,11 @@ inline wire::Policy::Pool& FirstPool(wire::Policy& policy, int cell) {
 // still choose among all matchers of their region. One that the first policy does not list has yet to start.
 class Cells : public Reshaping {
  public:
-  explicit Cells(Scenario scenario, const PolicyEdit& first = nullptr)
-      : Cells(std::move(scenario), first, std::make_shared<wire::Policy>()) {}
+  // Real hosts have only their own claims, so an added one waits 5 s before it serves.
+  enum class Claims { kShared, kOwn };
+
+  explicit Cells(Scenario scenario, const PolicyEdit& first = nullptr, Claims claims = Claims::kShared)
+      : Cells(std::move(scenario), first, claims, std::make_shared<wire::Policy>()) {}
 
   // Starts the hosts that the newest policy adds.
   void StartListed();
@@ -30,7 +33,8 @@ class Cells : public Reshaping {
   double Allowances() { return Metric(Kind::kHost, "tariff_host_allowance"); }
 
  private:
-  Cells(Scenario scenario, const PolicyEdit& first, const std::shared_ptr<wire::Policy>& deployed);
+  Cells(Scenario scenario, const PolicyEdit& first, Claims claims,
+        const std::shared_ptr<wire::Policy>& deployed);
   std::vector<NodeId> ListedOnlyBy(const wire::Policy& one, const wire::Policy& other);
 
   // It lists the hosts that have been started.

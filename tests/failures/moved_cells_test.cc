@@ -260,13 +260,19 @@ TEST(Reshaping, HostsThatWereGivenToACellThatNeverStartedStrandNothingOnceTheyAr
   EXPECT_GT(trial.Lanes(13s, 16s), 0.95 * 3);
 }
 
-TEST(Reshaping, ACutIsMadeUpForThoughOtherHostsHaveReplacedTheCellThatMissedIt) {
+class AddedHosts : public testing::TestWithParam<Cells::Claims> {};
+INSTANTIATE_TEST_SUITE_P(, AddedHosts, testing::Values(Cells::Claims::kShared, Cells::Claims::kOwn));
+
+TEST_P(AddedHosts, ACutIsMadeUpForThoughOtherHostsHaveReplacedTheCellThatMissedIt) {
   const Scenario scenario =
       Script(20s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 12 }, rate = 300 }");
-  Cells trial(scenario, [](wire::Policy& policy) {
-    policy.set_fleet_budget(0.8);
-    for (const int cell : {0, 1}) FirstPool(policy, cell).set_count(2);
-  });
+  Cells trial(
+      scenario,
+      [](wire::Policy& policy) {
+        policy.set_fleet_budget(0.8);
+        for (const int cell : {0, 1}) FirstPool(policy, cell).set_count(2);
+      },
+      GetParam());
   trial.Until(4s);
   trial.CutOffCell(2);
   trial.Until(6s);
@@ -281,11 +287,14 @@ TEST(Reshaping, ACutIsMadeUpForThoughOtherHostsHaveReplacedTheCellThatMissedIt) 
   EXPECT_LE(trial.MostLanes(14s, 20s), 1.05 * 0.6 * 8);
 }
 
-TEST(Reshaping, ACellThatGrewAfterTheBackupAndIsCutOffLeavesTheOthersWhatTheyHad) {
-  Cells trial(Script(20s, kTwoCells), [](wire::Policy& policy) {
-    CapAt3Lanes(policy);
-    FirstPool(policy, 1).set_count(1);
-  });
+TEST_P(AddedHosts, ACellThatGrewAfterTheBackupAndIsCutOffLeavesTheOthersWhatTheyHad) {
+  Cells trial(
+      Script(20s, kTwoCells),
+      [](wire::Policy& policy) {
+        CapAt3Lanes(policy);
+        FirstPool(policy, 1).set_count(1);
+      },
+      GetParam());
   const wire::State backup = trial.newest();
   trial.Edit([](wire::Policy& policy) { FirstPool(policy, 1).set_count(4); });
   trial.StartListed();

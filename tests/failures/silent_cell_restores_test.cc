@@ -92,8 +92,10 @@ TEST(SilentCell, ACutAfterARestoreIsMadeUpFor) {
 }
 
 // Returns the most lanes spent under a budget of 5, of which the second cell alone has 3.6.
-double CutAfterRestoringAnUndividedBackup(const PolicyEdit& backed_up, bool coordinators_restart) {
-  Cells trial(Script(24s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 8 }, rate = 500 }"));
+double CutAfterRestoringAnUndividedBackup(const PolicyEdit& backed_up, bool coordinators_restart,
+                                          Cells::Claims claims = Cells::Claims::kShared) {
+  Cells trial(Script(24s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 8 }, rate = 500 }"), nullptr,
+              claims);
   const wire::Policy full = trial.newest().policy();
   trial.Edit(backed_up);
   trial.StopUnlisted();
@@ -125,6 +127,12 @@ TEST(SilentCell, ACutAfterARestoreOfAnUndividedBackupIsMadeUpFor) {
 
 TEST(SilentCell, ACutAfterARestoreOfAnUndividedBackupHoldsThoughTheCoordinatorsHaveRestarted) {
   EXPECT_LE(CutAfterRestoringAnUndividedBackup(ShrinkTheSecondCell, true), 1.05 * 5);
+}
+
+TEST(SilentCell, SoItDoesIfTheCellIsCutOffAsItsNewHostsEndTheirWait) {
+  for (const bool restart : {false, true})
+    EXPECT_LE(CutAfterRestoringAnUndividedBackup(ShrinkTheSecondCell, restart, Cells::Claims::kOwn), 1.05 * 5)
+        << restart;
 }
 
 TEST(SilentCell, ACutAfterARestoreHoldsThoughTheOnlyCoordinatorThatOutlivedItHadMissedTheCellsGrowth) {

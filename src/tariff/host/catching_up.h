@@ -44,6 +44,7 @@ class CatchingUp {
   // Why it is not, in words for an operator.
   std::string Obstacle() const;
   Version first_version() const { return first_version_; }
+  bool HasClaim() const { return claim_ != Version{}; }
   // The host has caught up, and is about to serve on its version.
   void Remember(Time now);
   // Whether a vow stands between it and one of its matchers. A contact could end that.
@@ -69,7 +70,6 @@ class CatchingUp {
   // When it may serve, as far as is known. kNever until a read or its matchers vouch for its version.
   Time CurrentAt() const;
   bool AreVowsKept() const;
-  bool HasClaim() const { return claim_ != Version{}; }
   bool InheritsClaim() const { return last_claim_ != Version{} && remembered_->claim == last_claim_; }
   void OnBeat(Time now, const wire::Beat& beat);
   void OnRead(const Peer& matcher, const wire::ReadReply& reply);

@@ -604,6 +604,9 @@ void HostRole::Collect(MetricSink& sink) const {
   CollectBasics(sink, scheduler_.size());
   sink.Gauge("tariff_host_allowance", "The share of its lane time that the host may spend.",
              scheduler_.lanes().allowance());
+  sink.Gauge("tariff_host_claimed",
+             "1 once its machine has its name, as a restart without coordinators needs.",
+             catching_up_ && catching_up_->HasClaim() ? 1 : 0);
   sink.Gauge("tariff_host_price", "The host's price, in worth per lane-millisecond.",
              scheduler_.cleared().amount);
   constexpr std::string_view kSpend = "tariff_host_spend_seconds_total";

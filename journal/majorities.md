@@ -57,6 +57,7 @@ A check on real processes, by someone who had not written this, and the simulate
 | The one control machine returned from a snapshot that lacked only plans, and no restarted host ever served. | Hosts waited for the number that they remembered, and no plan comes while none serves. | They state that number, and a coordinator passes it once their last change is covered. |
 | A cut just after all coordinators restarted stopped a region for 0.6 s, in 4 of 12 seeds. | The coordinator had heard the region, but only its standby, and gave that the whole cap. The third site made this old race likely, since reports reach it last. | While it warms up, it takes no change until it has heard each matcher that has hosts. |
 | A cut took 290 ms where it had taken 130. | The simulated operators had dialled the third site. | They are given only the regions' coordinators. |
+| After a restore, coordinators with new names took it up only if no router ran. | A router handed back its version, whose members they then waited for. | If all that they list have empty folders, and the store has shown them nothing else, they become the members all the same. |
 | With most folders full, restarted hosts do not serve. | The next planner stores a version before it knows that its save will fail, and reads wait for that version. | [See below](#full-folders). |
 
 Two tests were wrong, and changed. `ShortDeadline.ACellThatReturns*` read the allowance of one host, which its matcher may park; it now asks as much of the region's sum.

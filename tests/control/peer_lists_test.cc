@@ -2,12 +2,14 @@
 #include <numeric>
 
 #include "control/small_fleet.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {
 
 class PeerLists : public SmallFleet {
  protected:
+  static constexpr const char* kAll = "*";
   using Lists = std::map<std::string, std::vector<std::string>>;
 
   explicit PeerLists(const std::shared_ptr<Lists>& lists = std::make_shared<Lists>(),
@@ -21,6 +23,7 @@ class PeerLists : public SmallFleet {
     options.parts.coordinator = [lists, renamed](CoordinatorConfig config, Network& network, Store& store) {
       if (lists->contains(config.name)) config.peers = lists->at(config.name);
       if (config.name == *renamed) config.name = "renamed";
+      if (*renamed == kAll) config.name += "-renamed";
       return MakeCoordinator(std::move(config), network, store);
     };
     return options;
@@ -40,6 +43,11 @@ class PeerLists : public SmallFleet {
     for (const size_t index : dead) engine().Kill(coordinators_[index]);
     RunFor(3s);
     return !StatusAt(coordinators_[0]).hears_too_few();
+  }
+
+  void RestoreTheNewest() {
+    store().Restore(
+        Snapshot::Make(RestoredState(store().newest()->state(), Version{uint64_t{1} << 40})).value());
   }
 
   size_t CountMembers() { return store().newest()->state().coordinators().size(); }
@@ -141,6 +149,39 @@ TEST_F(PeerLists, AnEmptyFolderDoesNotTrustTheMembersOfAStoreThatHasGoneBack) {
   Restart({coordinators_[1], coordinators_[2]});
   RunFor(10s);
   EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.5);
+}
+
+// The routers hand back a version that names the old members.
+TEST_F(PeerLists, NewNamesTakeUpARestoreWhileRoutersRun) {
+  ASSERT_NE(SetBudget(0.5), 0);
+  RunFor(2s);
+  for (const NodeId node : coordinators_) engine().Kill(node);
+  RestoreTheNewest();
+  *renamed_ = kAll;
+  for (const NodeId node : coordinators_) run_.fleet().folder(node).saved = nullptr;
+  Restart(coordinators_);
+  RunFor(10s);
+  EXPECT_EQ(CountMembers(), 5);
+  for (const auto& [name, region] : store().newest()->state().coordinators())
+    EXPECT_THAT(name, testing::EndsWith("-renamed"));
+  EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.5);
+  EXPECT_NE(SetBudget(0.6), 0);
+  RunFor(10s);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
+  EXPECT_NEAR(Metric(Kind::kHost, "tariff_host_allowance") / 6, 0.6, 0.01);
+}
+
+TEST_F(PeerLists, AStrayThatHasSeenTheOldMembersInTheStoreTakesUpNoRestore) {
+  const NodeId stray = coordinators_[4];
+  *renamed_ = run_.fleet().layout().nodes[stray].name;
+  run_.fleet().folder(stray).saved = nullptr;
+  Cut([&](NodeId a, NodeId b) { return a == stray && Is(b, Kind::kCoordinator); });
+  Reach(4, {});
+  RunFor(3s);
+  for (const size_t index : {0, 1, 2, 3}) engine().Kill(coordinators_[index]);
+  RestoreTheNewest();
+  RunFor(10s);
+  EXPECT_FALSE(store().newest()->state().coordinators().contains("renamed"));
 }
 
 TEST_F(PeerLists, HalfOfAnEvenNumberIsNoMajority) {

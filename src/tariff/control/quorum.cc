@@ -57,6 +57,17 @@ bool Quorum::CanPoll(Time now) const {
          members_.Majority();
 }
 
+bool Quorum::AllAreBlank(Time now) const {
+  const Members::Beats words = Words(now);
+  const std::optional<Members::Names> listed = members_.Listed();
+  const auto is_heard = [&](const auto& one) { return one.first == name() || words.contains(one.first); };
+  const auto has_folder = [](const auto& word) {
+    return word.second->has_saved_version() || word.second->stuck_version() != 0 || word.second->vouches();
+  };
+  return blank_ && listed && std::ranges::all_of(*listed, is_heard) &&
+         std::ranges::none_of(words, has_folder);
+}
+
 // A release of a later version would have needed the vote of one of them.
 bool Quorum::IsStuckAtReleased(Time now, Time since) const {
   if (!released_ || !mesh_.snapshot()) return false;

@@ -72,6 +72,9 @@ class Quorum {
   bool CanPoll(Time now) const;
   // Whether so many folders have failed, by words since that time, that no later version has been released.
   bool IsStuckAtReleased(Time now, Time since = kLongAgo) const;
+  // Whether it and all that it lists have begun with empty folders, and wait for members that they do not
+  // hear.
+  bool AllAreBlank(Time now) const;
   // Why it cannot release, in words for an operator.
   std::string Shortfall(Time now) const;
   // Its version is as new as any that was released on the word of its predecessors.

@@ -323,14 +323,16 @@ std::optional<wire::State> Refill::TakenUp(Time now, const wire::FleetTime& time
   const bool sure =
       present && quorum_.CanPoll(now) &&
       quorum_.HoldsNewest(now, store_.behind_since(), mesh_.version(), *present) >= Quorum::Assent::kMajority;
-  if (!sure && (now < store_.behind_since() + kLinkUp || !quorum_.CanRelease(now))) return std::nullopt;
+  // These coordinators know the fleet only from its routers, if at all, so its members may all be gone.
+  const bool all_new = !present || (!store_.GaveAVersion() && quorum_.AllAreBlank(now));
+  const bool may_write = quorum_.CanRelease(now) || (present && all_new);
+  if (!sure && (now < store_.behind_since() + kLinkUp || !may_write)) return std::nullopt;
   const Snapshot& before = present ? *present : restored;
   const bool below = restored.version() < Highest() || restored.version() == mesh_.version();
   wire::State state = TakeUpRestore(
       below ? RestoredState(restored.state(), Version{Number(Highest()) + kLostVersions}) : restored.state(),
       before.state());
-  // These coordinators know nothing of the fleet, so those of the backup may all be gone.
-  if (const auto listed = quorum_.members().Listed(); listed && !present) NameMembers(*listed, state);
+  if (const auto listed = quorum_.members().Listed(); listed && all_new) NameMembers(*listed, state);
   if (below) {
     const wire::Change& change = restored.state().change();
     EnterInHistory(state, change.author(), change.summary());

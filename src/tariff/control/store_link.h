@@ -71,6 +71,8 @@ class StoreLink {
   // later version is known. Or else the words with which the store denied its last read.
   const std::string& write_error() const { return denial_.empty() ? write_error_ : denial_; }
   bool EverReached() const { return reached_at_ != kLongAgo; }
+  // Whether it has handed over any version. A bare restore is none.
+  bool GaveAVersion() const { return seen_.number != Version{}; }
   // What the last read found, if it started after a version was known and still found less, another of
   // that number, or a fork, or else did not cover a rival: the store has lost versions, or has never had
   // any.

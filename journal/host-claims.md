@@ -42,6 +42,8 @@ A's process saw the claim that was raised for B, took it for any other host's, a
 A region's list keeps at most 512 tickets, for 32 versions, so a settled fleet's versions carry none. A host that has missed a forgotten raise asks again too. Matchers search the list, and hosts get two numbers.
 While two namesakes run, they take the claim from each other in turn, and the one that stays ends with it.
 
+**Wrong guess.** Our first test of an overlap passed without the mend: a third host started afterwards, and its raise outdated both claims. Without that start, the old rule lowers the version.
+
 ## What is still wrong
 
 A host has no claim for a second or two after it first serves on a machine, and cannot restart without coordinators if they all die in that time. Release 0.5.0 could. `KnownBugOfClaims.*` shows it.

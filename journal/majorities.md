@@ -76,10 +76,13 @@ With most folders full, the store soon holds a version that cannot be released, 
 | **Try a save before the start, and count what the folder holds.** | Won. Restarted coordinators then store nothing, and release what they had. |
 
 Nodes still wait if a version was stored unsaved and most of the coordinators then restart, because that cannot be told from old folders. They also wait if saves hang and never fail.
+On real processes, with one coordinator whose disk was full, restarted nodes answered all of 157 requests in two runs.
+
+**Wrong guess.** Our first test of old folders still passed when a coordinator took its folder's word for its votes, since nobody had an older version released. `OldFullFoldersDoNotVouch*` fails then.
 
 ## Are the changed tests as strict?
 
-Checked by reading each pair. Where a row says "no", the older case has no test.
+Checked by reading each pair, before [the last review](review-of-replaced-tests.md#the-review-before-majorities-landed) and its repairs. Where a row says "no", the older case has no test.
 
 | test | as strict? |
 | --- | --- |

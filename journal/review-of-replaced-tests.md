@@ -60,9 +60,10 @@ and seven of the eight successors of the tests that went with half of the coordi
 | `ACellThatReturns*` | Any number of hosts could have no allowance. The review asked for at most one. | **Open.** That fails in all 8 phases, with two parked. A build without majorities also ran a crew of five of the seven, in the one phase that we compared. The test now allows two, which no second reader has checked. |
 | `SecondFault.ThatCloses*` | It newly excuses requests of 3,900 to 3,920 ms that first ran in central. That was found reasoned and narrow. | A corrected test. The old window fails on seed 1, by a request of 3,913 ms that ran in central, 95 ms away. |
 | `FullOnesAcknowledgeNoChange*` | It passed, and is now inverted, with a new `KnownBugOfFullFolders`. | The inversion stays, since releasing an unsaved change lost it. Restarted nodes now [serve what was saved](majorities.md#full-folders), and the known bug became `FullFolders.*`. |
-| `test_a_new_authority_needs_no_new_version` | A sleep of 4 s hides a new limit on restarts. | **Open.** |
+| `test_a_new_authority_needs_no_new_version` | A sleep of 4 s hides a new limit on restarts. | The sleep is gone, and the test waits for the claims themselves. **The limit stays,** as [a listed regression](host-claims.md#what-is-still-wrong). |
 | `Handover.NorOneThatStartsInANewPodEachTime` | Its span went from 3 to 5.5 s. | A host without a claim now waits 5 s, on purpose. |
-| All that use `Cells` | Hosts share a claim that no real one gets. | **Open.** No cell runs without that. |
-| `ForgottenRestore`, `ForkedStore` | They now clear the hosts' memory. | **Open.** They do not also run with it kept. |
+| All that use `Cells` | Hosts share a claim that no real one gets. | Three of the scenarios that add hosts now also run without that, under the same limits. The others still share. |
+| `ForgottenRestore`, `ForkedStore` | They now clear the hosts' memory. | Both now also run with it kept. Those hosts then wait for the operator's choice. After a second restore none is needed, since the hosts show the first in time for it to be given up. |
 
-A version that fell after one name ran on two machines at once [is mended](host-claims.md#a-name-on-two-machines-at-once). Still open: a restore under new names while routers run. A check on real processes once reported that a host had served version 0, which is not traced.
+A version that fell after one name ran on two machines at once [is mended](host-claims.md#a-name-on-two-machines-at-once). So is a restore under new names while routers run. No second reader has checked these mends, or the one for full folders.
+A check on real processes reported that a host had served version 0. That was the check's own word for a pin that never came into force: the folder took no writes, and the command exited with 5.

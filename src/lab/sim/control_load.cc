@@ -70,6 +70,11 @@ void ControlLoad::End(const Scenario& scenario, Fleet& fleet) {
   size_t links = 0;
   for (const Machine* caller : fleet.MachinesOf(kUsers)) links = std::max(links, caller->links());
   rates_["most_links_of_a_caller"] = links;
+  for (const Node::Kind kind : {kGateway, kMatcher, kCoordinator}) {
+    size_t most = 0;
+    for (const Machine* machine : fleet.MachinesOf(kind)) most = std::max(most, machine->links());
+    rates_["most_links_of_a_" + std::string(KindName(kind))] = most;
+  }
 }
 
 Duration ControlLoad::ToLastHost(const ChangeRow& change) const {

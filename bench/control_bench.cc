@@ -3,6 +3,7 @@
 #include "control/paper_fleet.h"
 #include "control/paper_platform.h"
 #include "tariff/control/routes.h"
+#include "tariff/control/thinning.h"
 
 namespace tariff {
 namespace {
@@ -47,10 +48,12 @@ void PlanPlatform(benchmark::State& state) {
     Headcount count = platform.Count();
     std::vector<Bid> bids = platform.Bids();
     for (Bid& bid : bids) bid.rate *= bid.product == 1 ? static_cast<double>(state.range(0)) : 1;
+    Thin(bids);
     SetMinimums(platform.snapshot(), bids, count.supply);
     counting = std::chrono::steady_clock::now() - start;
-    state.counters["evaluations"] =
-        MakeDraft(platform.snapshot(), count, bids, 1, true, std::launch::async).evaluations;
+    Draft draft = MakeDraft(platform.snapshot(), count, bids, 1, true, std::launch::async);
+    Grouper().Amend({}, platform.snapshot(), count, draft);
+    state.counters["evaluations"] = draft.evaluations;
     state.counters["bids"] = static_cast<double>(bids.size());
     state.counters["sellers"] = static_cast<double>(count.supply.sellers.size());
   }

@@ -7,7 +7,7 @@ its fix and its test.
 | area | entries |
 | --- | --- |
 | prices | [the approach](dual-prices-and-admission.md), [a cell's prices](cell-prices.md), [placement](placement.md), [learning gains](learning-gains.md), [learning in the fleet](learning.md), [short deadlines](short-deadlines.md), [fast hosts](feeding-fast-hosts.md), [unseen scenarios](unseen-scenarios.md) |
-| planning | [products](products.md), [pools](pools.md), [handoffs](handoffs.md), [warm hosts](warm-hosts.md), [planning for many](planning-products.md), [planning in a second](planning-in-a-second.md), [products at the gateway](products-at-the-gateway.md), [demand and routing](demand-and-routing.md), [herding](herding.md), [electing the planner](planner-election.md) |
+| planning | [products](products.md), [pools](pools.md), [handoffs](handoffs.md), [warm hosts](warm-hosts.md), [planning for many](planning-products.md), [planning in a second](planning-in-a-second.md), [groups](groups.md), [products at the gateway](products-at-the-gateway.md), [demand and routing](demand-and-routing.md), [herding](herding.md), [electing the planner](planner-election.md) |
 | budgets | [meters](meters.md), [allowances](allowances.md), [leases and lending](lending.md), [crews](crews.md), [reprieves](reprieves.md), [restored fault tests](restored-fault-tests.md), [deep cuts](deep-cuts.md), [refusals around budgets](refusals-around-budgets.md), [leased budgets](leased-budgets.md), [the census](census.md), [attempts at the last overspends](last-overspends.md), [floors without a planner](floors-without-a-planner.md), [what no lease can do](limits-of-floors.md), [fleets that form themselves](self-forming-fleets.md), [judging them](judging-leases.md), [subleases](subleases.md), [planning with leases](planning-with-leases.md), [double faults](double-faults.md), [deleting the ledger](deleting-the-ledger.md), [the upgrade to leases](upgrade-to-leases.md), [caps in watts](watts.md) |
 | failures | [one failover](one-failover.md), [pressure and shares](pressure.md), [admission](admission.md), [silence, lag and second copies](silence.md), [slow links](slow-links.md), [sluggish regions](sluggish-regions.md), [restarts without the store](witnesses.md), [catching up](catching-up.md), [handshakes](handshakes.md), [host names](names.md), [what the failure tests found](failure-tests.md), [causes of refusals](causes-of-refusals.md), [refusals without cells](refusals-without-cells.md), [sorting failed seeds](sorting-failed-seeds.md), [takeovers in failed seeds](takeovers-in-failed-seeds.md), [returns](returns.md), [charging refusals](charging-refusals.md), [collapse in a squeeze](collapse-in-a-squeeze.md), [TCP on long links](long-links.md), [packet loss](packet-loss.md), [who links to whom](subsets.md), [machines that stall](stalling-machines.md), [late callers](late-callers.md), [sick replicas](sick-replicas.md) |
 | changes | [making a change](changing-a-running-fleet.md), [power caps](power-caps.md), [staged changes and trials](staged-changes.md), [the upgrade from 0.1.0](upgrade.md), [two releases at once](mixed-releases.md), [retiring old releases](retiring-old-releases.md), [lasting drains](lasting-drains.md), [the store's guard](store-guard.md), [forks and restores](forks-and-restores.md), [majorities and members](majorities.md), [a host on two machines](host-claims.md), [confirmed backups](confirmed-backups.md), [why majorities were withheld twice](withheld-majorities.md), [split shards](split-shards.md), [tests that passed by their seeds](lucky-tests.md), [who may use a plaintext port](local-users.md), [marks and lineage](marks-and-lineage.md), [what cannot be fixed](limits-of-the-control-plane.md), [conditional changes](conditional-changes.md), [the time of day](time-of-day.md), [caps without a store](caps-without-a-store.md), [two of three members](store-pairs.md), [its client](store-client.md), [certificates](certificates.md), [stolen keys](stolen-keys.md) |

@@ -1,6 +1,6 @@
 # A large platform and a large bidder
 
-The two scenarios, and the scenario keys that they needed, were not kept, so these runs cannot be repeated from this tree.
+The two scenarios, and the scenario keys that they needed, were not kept, so these runs cannot be repeated from this tree. [Groups](groups.md) has a later platform that can.
 
 `scenarios/full/` takes two fleets through a cap of 0.3, a surge, 7% of hosts replaced and a lost region, at a fiftieth of their traffic. The aims were a change at every host within 1 s,
 no coordinator over a core, and no promise broken. These are single simulated runs, on a machine at a load of 10 to 55. Nothing was late, lost or overspent in any.

@@ -1,7 +1,7 @@
 # Planning for many products, and linking to many matchers
 
 A plan of 150 products with handoffs took 15 s, and a simulated fleet of 3,000 matchers did not start ([full-fleets.md](full-fleets.md)). The aims were a plan in 1 s at 500 products, and nothing quadratic on a router.
-**The plan misses its aim.** It takes 1.2 to 1.9 s at 150 products, and about 3 s at 500.
+These changes left it at 1.2 to 1.9 s for 150 products, and about 3 s for 500. [Two later ones](#fewer-steps-and-fewer-bids) brought 500 to a little over the aim.
 
 All figures are from `tariff-bench`, built with clang, on 32 cores at a load of 40 to 50. Threads often waited for a core there, so processor time is the steadier figure. Each is the mean of three plans in one run.
 
@@ -42,6 +42,26 @@ The profile is now flat. Half is the evaluations, and no function has over an ei
 The lever is the number of bids: a small product still has about 14 segments in each region. Segments that widen as a product shrinks were not tried, since they change the routes that gateways follow.
 Nor was solving again only the products whose demand has moved. While plans follow each other without a gap, the planner now uses two to three cores.
 
+### Fewer steps and fewer bids
+
+A trace of Newton's method showed that two steps in three went on the last 20 of 1,200 sellers, which have a lane or two each. One such seller could also repeat a whole round, by moving its price.
+A solution of over 512 sellers now stops when 2% are left, if they have under 0.2% of the lanes. `Thin` merges the rare segments of the smallest products.
+
+`PlanPlatform/4/1/500`, at a load of 16 to 36. The error is the mean move of the prices, by lanes, when all the coarse bids of a fleet of 40 products are merged so.
+
+| | bids | evaluations | processor time | elapsed | error |
+| --- | --- | --- | --- | --- | --- |
+| before | 89,000 | 31 | 4.3 s | 2.1 s | |
+| stragglers are left | 89,000 | 17 | 3.3 s | 1.8 s | |
+| one bid for each common level, whatever its knee | 24,000 | 57 | 3.3 s | 1.5 s | 13% |
+| that, twice as soft | 24,000 | 90 | 4.8 s | 2.9 s | |
+| that at the usual softness, and stragglers are left | 24,000 | 22 | 1.7 s | 1.0 s | 13% |
+| stragglers, and segments under 8% of a source are merged | 33,000 | 19 | 1.9 s | 1.4 s | 6% |
+| **stragglers, and those under 5%** | 42,000 | 16 | 2.1 s | 1.2 s | 3% |
+
+We expected time to follow the bids, but fewer bids made small pools' demand lumpier and doubled the steps. The variant that met the aim merges requests that want different depths, and their mean request misprices both, so it was not kept.
+What is left is 0.2 s of counting on one thread, and evaluations with a flat profile.
+
 ## Links
 
 A gateway of a fleet with products links to every matcher. `Links*` plays 300 and 3,000 of them to one real gateway. Times are processor time.
@@ -59,4 +79,4 @@ A gateway of a fleet with products links to every matcher. `Links*` plays 300 an
 The three were not measured apart. Links are dialled in the same order as before, so simulated runs are the same.
 
 Two things still grow faster than the fleet. Rendezvous hashing scores each of a region's shards against each of its matchers whenever that region's list changes, which is 39,000 hashes for 250 matchers and 2,500 hosts.
-Another placement would move every host in an upgrade. And with products, each gateway still links to every matcher. The simulated fleet of 3,000 matchers was not run again.
+Another placement would move every host in an upgrade. [Far regions](groups.md#links) later bounded the links of a gateway with products. The simulated fleet of 3,000 matchers was not run again.

@@ -51,6 +51,51 @@ TEST(Holders, EveryGatewayFindsTwoHostsOfThirtyThousandAtTheFirstTryAlsoAfterThe
   }
 }
 
+TEST(Holders, AProductsRequestsGoToItsGroupWhileThatHasRoom) {
+  constexpr uint32_t kGroup = 7;
+  wire::State state = WideFleet::StateWith(2);
+  wire::PlannedGroup& group = *state.mutable_plan()->mutable_regions(0)->add_pools()->mutable_group();
+  group.set_id(kGroup);
+  group.set_hosts(30);
+  group.set_shards(2);
+  wire::ProductRoutes& routes = *state.mutable_plan()->add_products();
+  routes.set_product(static_cast<uint64_t>(IdOfProduct(kCommon)));
+  routes.add_group_pools(1);
+  WideFleet fleet(Snapshot::Make(state).value(), 0, 0);
+  for (int matcher = 0; matcher < WideFleet::kInRegion; ++matcher) {
+    wire::Seat& seat = *fleet.AddPool(matcher, "cpu", "p100/*", 100).add_seats();
+    seat.set_shard(uint64_t{1} * matcher << 32 | (matcher == 3 || matcher == 20 ? kGroup : kGroup + 1));
+    seat.set_weight(matcher == 3 ? 10 : 20);
+  }
+  fleet.Wait(2s);
+  Ask(fleet, kCommon, 90);
+  EXPECT_NEAR(fleet.matcher(3).received, 30, 2);
+  EXPECT_EQ(fleet.matcher(3).received + fleet.matcher(20).received, 90);
+  for (const int matcher : {3, 20}) fleet.Edit(matcher).mutable_cell()->mutable_pools(0)->set_crowded(true);
+  fleet.Turn();
+  Ask(fleet, kCommon, 90);
+  EXPECT_EQ(fleet.matcher(3).received + fleet.matcher(20).received, 90);
+  EXPECT_EQ(fleet.attempts(), 180);
+}
+
+TEST(Holders, AGatewayLinksToFewMatchersOfAFarRegionUntilThePlanUsesIt) {
+  const auto fleet = Fleet();
+  const auto links_after = [&](uint64_t version, RegionSet far) {
+    wire::State state = WideFleet::StateWith(2);
+    state.set_version(version);
+    state.mutable_plan()->mutable_regions(0)->mutable_routes()->set_far_regions(far);
+    fleet->Offer(Snapshot::Make(state).value());
+    fleet->Wait(3s);
+    int links = 0;
+    for (int matcher = 0; matcher < WideFleet::kInRegion; ++matcher)
+      links += fleet->matcher(6 * WideFleet::kInRegion + matcher).beat_at != kNever ? 1 : 0;
+    return links;
+  };
+  EXPECT_EQ(links_after(2, 0), WideFleet::kInRegion);
+  EXPECT_THAT(links_after(3, 1 << 6), testing::AllOf(testing::Ge(2), testing::Le(6)));
+  EXPECT_EQ(links_after(4, 0), WideFleet::kInRegion);
+}
+
 TEST(Holders, ARequestWaitsForHostsThatAreChangingMatcher) {
   for (const auto fail : {&WideFleet::Kill, &WideFleet::Pause}) {
     const auto fleet = Fleet();

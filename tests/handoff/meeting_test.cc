@@ -44,5 +44,35 @@ TEST_P(SmallPools, DrawTheirProductsRequestsToTheirMatcher) {
 
 INSTANTIATE_TEST_SUITE_P(, SmallPools, ::testing::Values("gpu", "card"));
 
+// Eight products have six accelerators each, and share the processors of a region with six matchers.
+Scenario EightProducts(Duration duration, const char* events) {
+  std::string fleet = R"(
+      handoffs = true
+      zipf = 0
+      cell_hosts = 48
+      classes.common = { lanes = 2, speed = { light = 0.7, medium = 0.7, large = 0, rerank = 0 } }
+      regions.east.rate = 2400
+      regions.east.hosts.common = 96)";
+  for (int product = 0; product < 8; ++product) {
+    absl::SubstituteAndAppend(&fleet, R"(
+        products.p$0 = { salt = $0, cost = { medium = 2, large = 6, rerank = 6 } }
+        surfaces.p$0 = { product = "p$0", share = $1, value_median = 1, value_sigma = 0.9 }
+        classes.gpu$0 = { lanes = 1, speed = { light = $2, medium = 8, large = 14, rerank = 16 }, products = ["p$0"] }
+        regions.east.hosts.gpu$0 = 6)",
+                              product, 1 + product % 3, product % 2);
+  }
+  Scenario scenario = Script(duration, fleet, events);
+  scenario.warmup = duration - 3s;
+  return scenario;
+}
+
+TEST(GroupsOfProducts, MeetTheirOwnAcceleratorsAfterTheLossOfAMatcherAndThePlanner) {
+  Trial trial(EightProducts(12s, R"(
+      { at_s = 4, for_s = 2, do = "kill", role = "router", only_matchers = true, fraction = 0.3 },
+      { at_s = 5, do = "kill", role = "control", fraction = 0.5 })"));
+  trial.FinishAndCheck();
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.97);
+}
+
 }  // namespace
 }  // namespace tariff::lab

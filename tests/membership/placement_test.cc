@@ -161,5 +161,23 @@ TEST(Placement, DealsAFewFastNumberedHostsEvenly) {
   }
 }
 
+TEST(Placement, HostsJoinPublishedGroupsByTheirPoolsPartsAndFewMoveWhenThoseChange) {
+  const std::vector<Group> groups = {{.name = "a", .hosts = 3000, .id = 7, .shards = 3},
+                                     {.name = "b", .hosts = 1000, .id = 9, .shards = 1}};
+  const Placement placement(Names("matcher-", 4), groups);
+  const auto joined = [&](const Pool& pool) {
+    std::vector<std::string> ids;
+    for (const std::string& host : Names("host-", 2000))
+      ids.push_back(
+          std::to_string(GroupOfShard(placement.Key(host, placement.GroupOf(host, pool, "east"), pool))));
+    return ids;
+  };
+  const std::vector<std::string> before = joined({.parts = {{7, 20}, {9, 80}}});
+  EXPECT_NEAR(std::ranges::count(before, "7"), 400, 60);
+  EXPECT_NEAR(std::ranges::count(before, "9"), 1600, 60);
+  EXPECT_NEAR(Moved(before, joined({.parts = {{7, 30}, {9, 70}}})), 0.1, 0.025);
+  EXPECT_NEAR(std::ranges::count(joined({}), "7"), 1500, 60) << "a new pool goes by the groups' sizes";
+}
+
 }  // namespace
 }  // namespace tariff::membership

@@ -195,11 +195,13 @@ std::vector<std::vector<Equilibrium::Trade>> Buyers::Describe(std::span<const do
       const Choice& choice = choices_[index];
       Equilibrium::Trade& trade = trades[sellers_[choice.seller].region];
       const double surplus = choice.purchase.surplus - stakes_[bid] * Toll(bid, offers_.For(bid)[index]);
-      result.sold[choice.seller] +=
-          bids_[bid].rate * choice.share * choice.purchase.cost_ms / kMillisPerSecond;
-      if (choice.second >= 0)
-        result.sold[choice.second] +=
-            bids_[bid].rate * choice.share * choice.purchase.second_cost_ms / kMillisPerSecond;
+      const auto buy = [&](int seller, double cost_ms) {
+        const double lanes = bids_[bid].rate * choice.share * cost_ms / kMillisPerSecond;
+        result.sold[seller] += lanes;
+        result.bought[bids_[bid].product][seller] += lanes;
+      };
+      buy(choice.seller, choice.purchase.cost_ms);
+      if (choice.second >= 0) buy(choice.second, choice.purchase.second_cost_ms);
       result.sales[bids_[bid].product][choice.seller] += bids_[bid].rate * choice.share;
       // A region that gets no share is described by its best offer.
       if (choice.share > 0) {

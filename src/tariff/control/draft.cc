@@ -5,7 +5,8 @@
 #include <map>
 #include <utility>
 
-#include "tariff/control/companies.h"
+#include "tariff/control/company.h"
+#include "tariff/control/far_regions.h"
 #include "tariff/control/routes.h"
 #include "tariff/control/sellers.h"
 #include "tariff/control/wanted_models.h"
@@ -85,7 +86,6 @@ bool SetPools(const Snapshot& snapshot, const Headcount& count, std::span<const 
     if (count.heard[region]) plan.mutable_regions(region)->clear_pools();
   }
   bool changed = false;
-  std::vector<std::vector<const Seller::Pool*>> listed(plan.regions_size());
   for (size_t index = 0; index < supply.sellers.size(); ++index) {
     const Seller& seller = supply.sellers[index];
     const auto& before = snapshot.plan().regions(seller.region).pools();
@@ -96,18 +96,21 @@ bool SetPools(const Snapshot& snapshot, const Headcount& count, std::span<const 
       // With one product, a pool's size does not decide where its hosts go.
       changed = changed || old == before.end() || (!stands && snapshot.pipelines().all().size() > 1);
       wire::PlannedPool& planned = *plan.mutable_regions(seller.region)->add_pools();
-      listed[seller.region].push_back(&pool);
       planned.set_pool(static_cast<uint64_t>(pool.key));
-      planned.set_hosts(stands ? old->hosts() : static_cast<uint32_t>(std::max(std::round(pool.hosts), 1.0)));
+      // The hosts of groups do not go by the count, and matchers divide the pool's allowance by it.
+      const bool kept =
+          stands && (old->joins().empty() || std::abs(pool.hosts - old->hosts()) < 0.1 * pool.hosts);
+      planned.set_hosts(kept ? old->hosts() : static_cast<uint32_t>(std::max(std::round(pool.hosts), 1.0)));
       planned.set_price(static_cast<float>(prices[index]));
       planned.set_allowance(static_cast<float>(lanes[index] * PartOf(snapshot, seller, pool)));
     }
   }
+  if (snapshot.pipelines().all().size() > 1) return changed;
   const auto company = [](const wire::PlannedPool& pool) {
     return std::pair(pool.company(), pool.company_hosts());
   };
   for (int region = 0; region < plan.regions_size(); ++region) {
-    if (count.heard[region]) SetCompanies(snapshot, region, listed[region], *plan.mutable_regions(region));
+    if (count.heard[region]) SetCompany(snapshot, supply, region, *plan.mutable_regions(region));
     changed = changed || !std::ranges::equal(plan.regions(region).pools(),
                                              snapshot.plan().regions(region).pools(), {}, company, company);
   }
@@ -119,13 +122,7 @@ void SetPoolShares(const Snapshot& snapshot, const Supply& supply, size_t produc
                    const Equilibrium& equilibrium, wire::ProductRoutes& routes) {
   const std::span<const double> sales = equilibrium.sales[product];
   std::vector<double> sold(snapshot.policy().regions_size());
-  std::vector<double> finishers(sold.size());
-  for (size_t index = 0; index < sales.size(); ++index) {
-    const Seller& seller = supply.sellers[index];
-    sold[seller.region] += sales[index];
-    for (const Seller::Pool& pool : seller.pools)
-      finishers[seller.region] += pool.finishes[product] ? pool.hosts : 0;
-  }
+  for (size_t index = 0; index < sales.size(); ++index) sold[supply.sellers[index].region] += sales[index];
   std::vector<uint32_t> places(sold.size());
   for (size_t index = 0; index < sales.size(); ++index) {
     const Seller& seller = supply.sellers[index];
@@ -135,9 +132,6 @@ void SetPoolShares(const Snapshot& snapshot, const Supply& supply, size_t produc
       const uint32_t place = places[seller.region]++;
       double each = 0;
       if (sales[index] > 0 && pool.products[product]) each = sales[index] / sold[seller.region] / holders;
-      if (pool.finishes[product])
-        each = ShareForFinishers(snapshot, supply, seller.region, product, equilibrium) /
-               finishers[seller.region];
       const auto share = std::lround(kWholeShare * each * pool.hosts);
       if (share == 0) continue;
       routes.add_pools((static_cast<uint32_t>(seller.region) << 16) | place);
@@ -182,13 +176,16 @@ void NoteBaselines(const Snapshot& snapshot, const Supply& supply, std::span<con
   }
 }
 
-// Returns whether a region was lost or regained, or its budget stranded or freed.
-bool SetRegions(const Headcount& census, const std::vector<double>& capacities,
+// Returns whether a region was lost or regained, its budget stranded or freed, or its gateways' links
+// changed.
+bool SetRegions(const Snapshot& snapshot, const Headcount& census, const std::vector<double>& capacities,
                 std::vector<wire::Routes> routes, wire::Plan& plan) {
   bool changed = false;
   for (int index = 0; index < plan.regions_size(); ++index) {
     wire::Plan::Region& region = *plan.mutable_regions(index);
-    changed = changed || region.lost() != (capacities[index] == 0) || !region.has_routes() ||
+    routes[index].set_far_regions(FarRegions(snapshot, census, index));
+    changed = changed || region.routes().far_regions() != routes[index].far_regions() ||
+              region.lost() != (capacities[index] == 0) || !region.has_routes() ||
               (region.stranded() > 0) != (census.stranded[index] > 0);
     region.set_lost(capacities[index] == 0);
     region.set_stranded(census.stranded[index]);
@@ -223,7 +220,7 @@ Draft MakeDraft(const Snapshot& snapshot, const Headcount& count, std::span<cons
     std::ranges::transform(supply.sellers, prices.begin(),
                            [&](const Seller& s) { return PlannedPrice(snapshot, s); });
   } else {
-    const Equilibrium equilibrium = Solve(snapshot, supply, bids, launch);
+    Equilibrium equilibrium = Solve(snapshot, supply, bids, launch);
     draft.evaluations = equilibrium.evaluations;
     draft.allowances = equilibrium.division.allowances;
     prices = equilibrium.prices;
@@ -240,9 +237,11 @@ Draft MakeDraft(const Snapshot& snapshot, const Headcount& count, std::span<cons
     }
     *plan.mutable_wanted_models() = snapshot.plan().wanted_models();
     if (seeks_models) draft.changed |= SetWanted(WantedModels(snapshot, supply, bids, equilibrium), plan);
+    if (supply.loads_settled) draft.bought = std::move(equilibrium.bought);
   }
   draft.changed |= SetPools(snapshot, count, prices, draft.allowances, plan);
-  draft.changed |= SetRegions(count, count.Capacities(draft.allowances), std::move(step.routes), plan);
+  draft.changed |=
+      SetRegions(snapshot, count, count.Capacities(draft.allowances), std::move(step.routes), plan);
   return draft;
 }
 

@@ -17,6 +17,8 @@ struct Draft {
   bool changed = false;
   // Of the dual. 0 if there was nothing to solve.
   int evaluations = 0;
+  // As in `Equilibrium`. Empty until demand has been counted for long enough.
+  std::vector<std::vector<double>> bought{};
 
   void MoveTo(wire::Plan& whole);
 };

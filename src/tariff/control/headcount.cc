@@ -50,11 +50,15 @@ Headcount CountHeads(Time now, const Snapshot& snapshot, const ReportBook& repor
   const int regions = snapshot.policy().regions_size();
   Headcount count;
   count.heard.resize(regions);
+  count.matchers.resize(regions);
   count.stranded = stranded.regions;
   count.stranded.resize(regions);
   const std::vector<const wire::CellReport*> matchers = reports.Matchers(now);
   for (const wire::CellReport* report : matchers) {
-    if (const std::optional<int> region = snapshot.FindRegion(report->region())) count.heard[*region] = true;
+    const std::optional<int> region = snapshot.FindRegion(report->region());
+    if (!region) continue;
+    count.heard[*region] = true;
+    ++count.matchers[*region];
   }
   Supply& supply = count.supply;
   CountSellers(now, snapshot, matchers, reports.pools(), supply);

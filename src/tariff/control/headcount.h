@@ -15,6 +15,8 @@ struct Headcount {
   std::vector<double> stranded;
   // Further figures whose change calls for a new solution.
   std::vector<double> inputs;
+  // By region: how many matchers report.
+  std::vector<int> matchers{};
 
   // By region: the lanes that can work under these allowances, which are by lot.
   std::vector<double> Capacities(const std::vector<double>& allowances) const;

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "tariff/control/distances.h"
+#include "tariff/policy/planned_routes.h"
 #include "tariff/policy/reach.h"
 
 namespace tariff {
@@ -53,6 +54,7 @@ Offers::Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::s
     const Duration reach = PlannedReach(distances.Deadline(home, left), left);
     int regions = 0;
     for (const auto& [region, round_trip] : distances.From(home)) {
+      if (IsFar(snapshot, home, region)) continue;
       // Gateways go beyond the usual reach for the nearest region that has the product.
       const bool only_way = regions == 0 && pipelines.size() > 1 && round_trip < left;
       if ((region != home && round_trip > reach && !only_way) || (bid.coarse && regions == kNearestRegions))

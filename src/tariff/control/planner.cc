@@ -9,6 +9,7 @@
 #include "tariff/budget/terms.h"
 #include "tariff/control/sellers.h"
 #include "tariff/control/solver.h"
+#include "tariff/control/thinning.h"
 #include "tariff/policy/lane_weights.h"
 
 namespace tariff {
@@ -131,18 +132,21 @@ std::optional<wire::State> Planner::Replan(Time now, const SnapshotPtr& version,
   solved_at_ = now;
 
   std::vector<Bid> bids = demand.Bids(snapshot);
+  Thin(bids);
   first_counts_ |= !HasSeenDemand(snapshot.plan());
   SetMinimums(snapshot, bids, census.supply, /*afresh=*/first_counts_);
   first_counts_ &= !census.supply.loads_settled;
   KeepProbes(snapshot, census.supply);
   const bool seeks_models = census.supply.loads_settled && now - sought_models_at_ >= kModelsGap;
   if (seeks_models) sought_models_at_ = now;
-  if (!IsLarge(bids))
-    return Conclude(now, snapshot, MakeDraft(snapshot, census, bids, Reluctance(now), seeks_models), due);
-  auto draft = [version, census, bids = std::move(bids), reluctance = Reluctance(now), seeks_models,
-                launch = launch_] {
-    return MakeDraft(*version, census, bids, reluctance, seeks_models, launch);
+  const bool large = IsLarge(bids);
+  auto draft = [now, version, census, bids = std::move(bids), reluctance = Reluctance(now), seeks_models,
+                launch = large ? launch_ : std::launch::deferred, grouper = grouper_] {
+    Draft made = MakeDraft(*version, census, bids, reluctance, seeks_models, launch);
+    grouper->Amend(now, *version, census, made);
+    return made;
   };
+  if (!large) return Conclude(now, snapshot, draft(), due);
   drafting_ = {std::async(launch_, std::move(draft)), version, now};
   return Collect(now, snapshot, due);
 }

@@ -7,6 +7,7 @@
 
 #include "tariff/control/demand_tracker.h"
 #include "tariff/control/draft.h"
+#include "tariff/control/grouper.h"
 #include "tariff/control/pace_memory.h"
 #include "tariff/control/solver.h"
 
@@ -47,6 +48,8 @@ class Planner {
   std::launch launch_;
   std::optional<Drafting> drafting_;
   PaceMemory paces_;
+  // Only the one draft that is being made uses it, which may be on another thread.
+  std::shared_ptr<Grouper> grouper_ = std::make_shared<Grouper>();
   Headcount count_;
   // As of the last solve.
   std::vector<double> inputs_;

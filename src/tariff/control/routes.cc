@@ -64,7 +64,8 @@ Shares Spread(const Snapshot& snapshot, int home, std::span<const double> capaci
   Shares shares(capacities.size());
   for (int region = 0; region < std::ssize(shares); ++region) {
     const double left = 1 - Seconds(snapshot.RoundTrip(home, region)) / Seconds(snapshot.deadline());
-    if (region != without) shares[region] = capacities[region] * std::max(left, 1e-3);
+    if (region != without && !IsFar(snapshot, home, region))
+      shares[region] = capacities[region] * std::max(left, 1e-3);
   }
   if (!Normalise(shares)) return AllTo(home, shares.size());
   if (shares[home] > 0) KeepAtHome(home, Excess(snapshot, 1 - shares[home]), shares);

@@ -26,6 +26,11 @@ constexpr double kOversold = 0.25;
 // The bids of a large solution are dealt out to this many threads. It is the same on any machine, so that
 // sums round alike.
 constexpr size_t kParts = 4;
+// Among so many sellers, most of Newton's steps would go on the last few small ones. So this share of them,
+// with this share of the lanes, may be left off. The next plan starts from where they got to.
+constexpr Eigen::Index kManySellers = 512;
+constexpr double kStragglers = 0.02;
+constexpr double kStragglersLanes = 0.002;
 
 std::span<const double> View(const Vector& vector) { return {vector.data(), vector.data() + vector.size()}; }
 
@@ -62,6 +67,11 @@ class Dual {
   Equilibrium Describe(const Point& point);
   bool has_pairs() const {
     return std::ranges::any_of(parts_, [](const auto& part) { return part->buyers.has_pairs(); });
+  }
+  // `off` is 1 for each seller whose price is not good enough, and otherwise 0.
+  bool AreStragglers(const Vector& off) const {
+    return off.sum() == 0 || (off.size() > kManySellers && off.mean() <= kStragglers &&
+                              off.dot(lanes_) <= kStragglersLanes * lanes_.sum());
   }
   double usual_price() const { return usual_price_; }
   // In an idle fleet, small differences between prices near 0 must move nothing.
@@ -246,7 +256,8 @@ Dual::Point Dual::Minimise(const Vector& start, double tolerance) {
   for (int step = 0; step < kMaxSteps; ++step) {
     const Vector free =
         (point.prices.array() > lowest_.array() || point.gradient.array() <= 0).cast<double>();
-    if ((point.gradient.cwiseProduct(free).cwiseAbs() - slack).maxCoeff() <= 0) break;
+    if (AreStragglers((point.gradient.cwiseProduct(free).array().abs() > slack.array()).cast<double>()))
+      break;
     const Vector newton = point.prices - point.curvature.Step(point.gradient, free,
                                                               damping * lanes_.cwiseQuotient(point.prices));
     Point next = Evaluate(newton.cwiseMin(point.prices * kLargestFactor)
@@ -275,6 +286,7 @@ Equilibrium Dual::Describe(const Point& point) {
     result.capacities[seller.region] += supply_.lots[lot].live_lanes * point.division.allowances[lot] *
                                         snapshot_.pipelines().first().MeanSpeed(seller.hardware);
   }
+  result.bought = result.sales;
   result.trades.resize(bid_count_);
   for (size_t part = 0; part < parts_.size(); ++part) {
     size_t bid = part;
@@ -294,7 +306,9 @@ Equilibrium Solve(const Snapshot& snapshot, Supply supply, std::span<const Bid> 
     dual.Calibrate(prices, 3 * kSoftness);
     const Vector before = std::exchange(prices, dual.Minimise(prices, 0.05).prices);
     // Handoffs' steps were chosen by the ratios of the prices before.
-    const bool stale = dual.has_pairs() && prices.cwiseQuotient(before).array().log().abs().maxCoeff() > 0.5;
+    const bool stale =
+        dual.has_pairs() &&
+        !dual.AreStragglers((prices.cwiseQuotient(before).array().log().abs() > 0.5).cast<double>());
     if (!stale && std::abs(std::log(dual.MeanPrice(prices) / dual.usual_price())) < 0.5) break;
   }
   dual.Calibrate(prices, kSoftness);

@@ -34,6 +34,8 @@ struct Equilibrium {
   int evaluations = 0;
   // By region: the allowances of the live hosts, in lanes of speed 1.
   std::vector<double> capacities;
+  // By product and seller: the lanes that it buys, for first stages and for later ones.
+  std::vector<std::vector<double>> bought{};
 };
 
 // Such a solution takes over 50 ms, for which leases and operators should not wait. It also considers fewer

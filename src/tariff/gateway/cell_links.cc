@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "tariff/membership/groups.h"
+#include "tariff/policy/planned_routes.h"
 
 namespace tariff {
 namespace {
@@ -65,6 +66,7 @@ void CellLinks::Adopt(const SnapshotPtr& snapshot, const MatcherDirectory& direc
   std::erase_if(regions_, [&](const auto& region) { return !snapshot->FindRegion(region.first); });
   for (int index = 0; index < policy.regions_size(); ++index) {
     Region& region = regions_[policy.regions(index).name()];
+    region.far = IsFar(*snapshot, home, index);
     const bool moved = PlaceMatchers(*snapshot, index, directory, region);
     if (same && !moved) continue;
     for (auto& [name, cell] : region.cells) cell.drained = snapshot->IsDrained(policy.regions(index).name());
@@ -104,6 +106,8 @@ bool CellLinks::Update(Time now, Subset::Works cell_works,
     changed |=
         region.subset.Update(now, aperture.order, aperture.parts.size(), snapshot_->deadline(), works, extra);
     changed |= FindHeirs(now, has_own_hosts, answers, region);
+    if (!region.far) region.whole_until = now + kDeadAfter + snapshot_->deadline();
+    changed |= std::exchange(region.whole, now < region.whole_until) != (now < region.whole_until);
   }
   return changed;
 }
@@ -154,7 +158,7 @@ std::vector<CellLinks::Link> CellLinks::links() const {
     for (const membership::Member& matcher : region.matchers) {
       if (index == home_ && matcher.address == own_) parts.try_emplace(matcher.name, kOverflowPart);
     }
-    if ((snapshot_->pipelines().by_pools() || keyed_) &&
+    if (region.whole && (snapshot_->pipelines().by_pools() || keyed_) &&
         snapshot_->RoundTrip(home_, index) < snapshot_->deadline()) {
       for (const auto& [name, cell] : region.cells) parts.try_emplace(name, kUnfedPart);
     }

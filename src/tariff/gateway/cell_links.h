@@ -17,7 +17,8 @@ namespace tariff {
 // Which cells a gateway links to: those of its aperture in each region, and spares for those that are lost,
 // drained or crowded. Each matcher is a cell, as large as the hosts that are placed
 // there. One that has none is linked beside those whose hosts would move to it.
-// With several products, or one that is routed by key, it links to all the others within the deadline too.
+// With several products, or one that is routed by key, it links to all the others within the deadline too,
+// but for those of the regions that the plan calls far.
 class CellLinks {
  public:
   struct Link {
@@ -74,6 +75,10 @@ class CellLinks {
     Subset subset;
     Widening widening;
     std::map<std::string, Heir> heirs;
+    bool far = false;
+    // Whether all its matchers may be linked. Once it is far, that lasts until the work there has ended.
+    bool whole = false;
+    Time whole_until = kLongAgo;
   };
 
   // Returns whether its cells have changed.

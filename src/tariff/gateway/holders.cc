@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "tariff/economy/stable_hash.h"
+#include "tariff/membership/placement.h"
 #include "tariff/policy/planned_routes.h"
 
 namespace tariff {
@@ -32,12 +33,14 @@ struct Holders::Product {
   std::span<const Source> In(int region) const {
     return std::ranges::equal_range(sources, region, {}, &Source::region);
   }
+  std::span<const Source> GroupIn(int region) const {
+    return std::ranges::equal_range(groups, region, {}, &Source::region);
+  }
 
   // The first three are as of that grouping, and `serving` as of that placing too.
   std::vector<Source> sources{};  // by region
-  // Likewise, the pools that lack the baseline but have a share in the plan.
-  std::vector<Source> finishers{};
-  std::vector<PoolKey> keys{};  // sorted
+  std::vector<Source> groups{};   // by region, and one at most in each
+  std::vector<PoolKey> keys{};    // sorted
   RegionSet serving = 0;
   uint64_t grouping = 0;
   uint64_t placing = 0;
@@ -56,6 +59,9 @@ Holders::~Holders() = default;
 void Holders::Adopt(const SnapshotPtr& snapshot) {
   snapshot_ = snapshot;
   by_pools_ = snapshot->pipelines().by_pools();
+  any_groups_ = std::ranges::any_of(snapshot->plan().regions(), [](const wire::Plan::Region& region) {
+    return std::ranges::any_of(region.pools(), &wire::PlannedPool::has_group);
+  });
   products_.Adopt(
       snapshot->pipelines(),
       [&](const PipelinePtr&) {
@@ -91,6 +97,33 @@ void Holders::ReadInventories(const wire::Beat& beat, Matcher& matcher) {
   }
 }
 
+bool Holders::SumGroups(Matcher& matcher) {
+  // By group and shard: the capacity, and its worth at the matcher's prices.
+  std::map<uint32_t, std::map<uint64_t, std::pair<float, float>>> sums;
+  for (const Stock& stock : matcher.stocks) {
+    for (const auto& [shard, weight] : stock.seats) {
+      auto& [capacity, worth] = sums[membership::GroupOfShard(shard)][shard];
+      capacity += weight;
+      worth += weight * stock.price;
+    }
+  }
+  bool moved = matcher.groups.size() != sums.size();
+  matcher.groups.resize(sums.size());
+  for (auto group = matcher.groups.begin(); const auto& [id, shards] : sums) {
+    const PoolKey key{id};
+    moved |= group->key != key;
+    *group = {.key = key, .lean = group->key == key ? group->lean : Lean()};
+    for (const auto& [shard, sum] : shards) {
+      group->capacity += sum.first;
+      group->price += sum.second;
+      group->seats.emplace_back(shard, sum.first);
+    }
+    group->price /= group->capacity;
+    ++group;
+  }
+  return moved;
+}
+
 bool Holders::OnBeat(Time now, Peer& matcher) {
   Matcher& own = matchers_[matcher.link];
   if (std::exchange(own.peer, &matcher) == nullptr) Absorb(own.hash, matcher.hello.name());
@@ -121,6 +154,10 @@ bool Holders::OnBeat(Time now, Peer& matcher) {
     moved_at_ = now;
     Regroup();
   }
+  if (any_groups_ && SumGroups(own)) {
+    news = true;
+    Regroup();
+  }
   return news || moved || own.standing.fed || (own.serving && own.standing.share == 0);
 }
 
@@ -149,6 +186,7 @@ bool Holders::Feeds(const Peer& matcher) const {
 void Holders::Group() {
   ++groupings_;
   pools_.clear();
+  groups_.clear();
   absl::erase_if(inventories_, [](const auto& entry) { return entry.second.expired(); });
   std::vector<Matcher*> placed;
   for (auto& [link, matcher] : matchers_) {
@@ -168,6 +206,10 @@ void Holders::Group() {
         pool.inventory = found->second.get();
       pool.holders.push_back({matcher, &stock});
     }
+    for (Stock& group : matcher->groups) {
+      groups_.try_emplace({matcher->standing.region, group.key}, Pool{.picks = EvenSequence(random_.Next())})
+          .first->second.holders.push_back({matcher, &group});
+    }
   }
   for (auto& [place, pool] : pools_)
     pool.common = static_cast<double>(pool.holders.size()) >= kCommon * in_region.at(place.first);
@@ -186,14 +228,11 @@ void Holders::FindPools(Product& product) {
   }
   if (product.known.size() > 2 * pools_.size()) product.known.clear();
   product.sources.clear();
-  product.finishers.clear();
   product.keys.clear();
   for (auto& [place, pool] : pools_) {
     if (pool.inventory != nullptr) {
       const auto [held, fresh] = product.known.try_emplace(place.second);
       if (fresh) held->second = product.Suits(pool.inventory->Of(*product.catalog));
-      if (!held->second && shares.contains(place))
-        product.finishers.push_back({place.first, shares[place], &pool});
       if (!held->second) continue;
     }
     product.sources.push_back({place.first, shares.contains(place) ? shares[place] : 0, &pool});
@@ -203,13 +242,28 @@ void Holders::FindPools(Product& product) {
   product.keys.erase(std::ranges::unique(product.keys).begin(), product.keys.end());
 }
 
+void Holders::FindGroups(Product& product) {
+  product.groups.clear();
+  const auto& regions = snapshot_->plan().regions();
+  for (int region = 0; region < std::min(regions.size(), product.routes->group_pools_size()); ++region) {
+    const uint32_t number = product.routes->group_pools(region);
+    if (number == 0 || std::cmp_greater(number, regions[region].pools_size())) continue;
+    const uint32_t id = regions[region].pools(static_cast<int>(number) - 1).group().id();
+    if (const auto group = groups_.find({region, PoolKey{id}}); group != groups_.end())
+      product.groups.push_back({region, 0, &group->second});
+  }
+}
+
 Holders::Product* Holders::Of(ProductId id, bool trial) {
   auto* found = needed() ? products_.Find(id) : nullptr;
   if (found == nullptr || (trial && !(*found)->trial)) return nullptr;
   Product& product = trial ? *(*found)->trial : **found;
   if (!std::exchange(grouped_, true)) Group();
   const bool regrouped = std::exchange(product.grouping, groupings_) != groupings_;
-  if (regrouped) FindPools(product);
+  if (regrouped) {
+    FindPools(product);
+    FindGroups(product);
+  }
   if (std::exchange(product.placing, placings_) == placings_ && !regrouped) return &product;
   product.serving = 0;
   const auto takes = [](const Holder& holder) { return holder.matcher->standing.share > 0; };
@@ -274,27 +328,15 @@ Holders::Pool& Holders::Weighed(Pool& pool) const {
   return pool;
 }
 
-std::span<const Holders::Source> Holders::FinishersAt(double point, const Product& product, int region) {
-  const std::span<const Source> finishers =
-      std::ranges::equal_range(product.finishers, region, {}, &Source::region);
-  double shares = 0;
-  for (const Source& source : finishers) shares += source.share;
-  return point * kWholeShare < shares ? finishers : std::span<const Source>();
-}
-
 Peer* Holders::Pick(Product& product, int region, bool wants_steady) {
-  if (!product.finishers.empty()) {
-    const std::span<const Source> finishers = FinishersAt(random_.Uniform(), product, region);
-    Peer* matcher = PickAmong(finishers, random_.Uniform(), wants_steady);
-    if (matcher != nullptr && !LoadAt(*matcher, &product).crowded) return matcher;
-  }
-  return PickAmong(product.In(region), product.picks.Next(), wants_steady);
+  Peer* matcher = product.groups.empty() ? nullptr : PickAmong(product.GroupIn(region), 0, wants_steady);
+  return HasRoom(matcher, product) ? matcher
+                                   : PickAmong(product.In(region), product.picks.Next(), wants_steady);
 }
 
 Peer* Holders::PickFor(const WarmProducts::Key& key, Product& product, int region) const {
-  Peer* matcher = HashAmong(FinishersAt(Random::ToUnit(Random::Mix(key.hash)), product, region), key);
-  return matcher != nullptr && !LoadAt(*matcher, &product).crowded ? matcher
-                                                                   : HashAmong(product.In(region), key);
+  Peer* matcher = HashAmong(product.GroupIn(region), key);
+  return HasRoom(matcher, product) ? matcher : HashAmong(product.In(region), key);
 }
 
 Peer* Holders::PickAmong(std::span<const Source> sources, double point, bool wants_steady) const {

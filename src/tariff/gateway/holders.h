@@ -19,7 +19,7 @@
 namespace tariff {
 
 // Which matchers have hosts for which product, as their beats say. With several products a gateway links to
-// every matcher, so it finds the scarcest without asking anyone.
+// every matcher of the regions that it uses, so it finds the scarcest without asking anyone.
 //
 // No request loops over products or over all matchers. A product's pools, and a pool's weights, are worked
 // out when they are first needed after a change.
@@ -78,9 +78,9 @@ class Holders {
   static RegionSet Serving(const Product& product);
   // Whether no matcher has it, and no hosts have lately been on their way to one.
   bool LongUnheld(Time now, const Product& product) const;
-  // For a first attempt in a serving region: a pool by the plan's shares, or else by capacity, and then one
-  // of its matchers, by its capacity there and a little by its price. The plan may have it begin with a pool
-  // that has only later stages.
+  // For a first attempt in a serving region: a matcher of the product's group, by the group's capacity there
+  // and a little by its price. Without a group, or if that matcher has no room: a pool by the plan's shares,
+  // or else by capacity, and then one of its matchers in the same way.
   Peer* Pick(Product& product, int region, bool wants_steady);
   // The same by rendezvous hashing over the shards of all the region's holders, so that every gateway picks
   // alike, and keys follow their hosts to another matcher. Null if the key is too busy for one matcher.
@@ -89,7 +89,7 @@ class Holders {
   bool AnyCell(const Product& product, int region, absl::FunctionRef<bool(int cell)> test) const;
 
  private:
-  // One pool's hosts under one matcher.
+  // One pool's hosts under one matcher, or one group's.
   struct Stock {
     PoolKey key{};
     float capacity = 0;
@@ -97,13 +97,15 @@ class Holders {
     bool crowded = false;
     Duration wait{};
     Lean lean{};
-    // Each shard and its weight. Empty until the matcher has heard of a cache.
+    // Each shard and its weight. Empty unless the matcher has heard of a cache or of groups.
     std::vector<std::pair<uint64_t, float>> seats{};
   };
   struct Matcher {
     Peer* peer = nullptr;
     Standing standing;
     std::vector<Stock> stocks;
+    // Each one's key is the id of a published group.
+    std::vector<Stock> groups;
     bool serving = false;
     // Of its name.
     uint64_t hash = 0;
@@ -119,7 +121,7 @@ class Holders {
     // What multiplies its seats' weights, whatever the aperture.
     float keyed_lean = 0;
   };
-  // In one region.
+  // A pool or a group, in one region.
   struct Pool {
     // Null if its matchers have not said, and it may then have any product.
     const Inventory* inventory = nullptr;
@@ -139,13 +141,17 @@ class Holders {
     Pool* pool = nullptr;
   };
 
-  // The region's finishers if `point`, from 0 to 1, lies within their shares. Otherwise none.
-  static std::span<const Source> FinishersAt(double point, const Product& product, int region);
+  bool HasRoom(const Peer* matcher, const Product& product) const {
+    return matcher != nullptr && !LoadAt(*matcher, &product).crowded;
+  }
   Peer* PickAmong(std::span<const Source> sources, double point, bool wants_steady) const;
   Peer* HashAmong(std::span<const Source> sources, const WarmProducts::Key& key) const;
   void ReadInventories(const wire::Beat& beat, Matcher& matcher);
+  // Returns whether a group came or went.
+  static bool SumGroups(Matcher& matcher);
   void Group();
   void FindPools(Product& product);
+  void FindGroups(Product& product);
   Pool& Weighed(Pool& pool) const;
 
   SnapshotPtr snapshot_;
@@ -154,10 +160,12 @@ class Holders {
   absl::flat_hash_map<PoolKey, std::weak_ptr<const Inventory>> inventories_;
   // By region and key. They point into `matchers_`, and so hold only while `grouped_`.
   std::map<std::pair<int, PoolKey>, Pool> pools_;
+  std::map<std::pair<int, PoolKey>, Pool> groups_;
   bool grouped_ = false;
   bool keyed_ = false;
   ByProduct<std::unique_ptr<Product>> products_;
   bool by_pools_ = false;
+  bool any_groups_ = false;
   // How often the pools have been grouped, and the matchers placed.
   uint64_t groupings_ = 0;
   uint64_t placings_ = 0;

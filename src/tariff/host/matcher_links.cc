@@ -135,7 +135,7 @@ void MatcherLinks::Reorder() {
   const wire::Hello& self = mesh_.self();
   const std::vector<membership::Member> matchers = directory_.Of(self.region());
   const membership::Placement placement = membership::PlacementOf(matchers, groups_);
-  shard_key_ = placement.Key(self.name(), self.region(), pool_);
+  shard_key_ = placement.Key(self.name(), placement.GroupOf(self.name(), pool_, self.region()), pool_);
   own_key_ = placement.Key(self.name(), "");
   order_.clear();
   for (const size_t index : placement.Order(shard_key_)) order_.push_back(matchers[index]);

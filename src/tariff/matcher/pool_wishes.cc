@@ -2,9 +2,16 @@
 
 #include <algorithm>
 #include <numeric>
+#include <span>
 
 namespace tariff {
 namespace {
+
+const wire::PlannedPool* Planned(const Pools& pools, int pool, const wire::Plan::Region& plan) {
+  const auto found = std::ranges::find(plan.pools(), static_cast<uint64_t>(pools.views()[pool].key),
+                                       &wire::PlannedPool::pool);
+  return found != plan.pools().end() ? &*found : nullptr;
+}
 
 // By pool: the plan's allowance for as many hosts as are here. Their number stands in for that throughout a
 // class of which the plan lacks a pool, or gives nothing to any.
@@ -14,12 +21,28 @@ std::vector<double> PartsOf(const Pools& pools, std::span<const int> members,
   std::vector<double> lanes;
   for (const int pool : members) {
     hosts.push_back(pools.SizeOf(pool));
-    const auto planned = std::ranges::find(plan.pools(), static_cast<uint64_t>(pools.views()[pool].key),
-                                           &wire::PlannedPool::pool);
-    if (planned != plan.pools().end())
+    if (const wire::PlannedPool* planned = Planned(pools, pool, plan))
       lanes.push_back(hosts.back() * planned->allowance() / std::max(planned->hosts(), 1U));
   }
   return lanes.size() == hosts.size() && std::reduce(lanes.begin(), lanes.end()) > 0 ? lanes : hosts;
+}
+
+// Each group has a mix of classes of its own, so the region's wishes say nothing of a matcher's. A pool that
+// the plan lacks gets the mean of the others' hosts.
+void WishByHost(const Pools& pools, const wire::Plan::Region& plan, std::span<double> wishes) {
+  double lanes = 0;
+  double hosts = 0;
+  for (const wire::PlannedPool& pool : plan.pools()) {
+    lanes += pool.allowance();
+    hosts += pool.hosts();
+  }
+  if (lanes == 0) return;
+  for (int pool = 0; pool < std::ssize(wishes); ++pool) {
+    const wire::PlannedPool* planned = Planned(pools, pool, plan);
+    const bool counted = planned != nullptr && planned->hosts() > 0;
+    wishes[pool] =
+        pools.SizeOf(pool) * (counted ? 1.0 * planned->allowance() / planned->hosts() : lanes / hosts);
+  }
 }
 
 }  // namespace
@@ -45,6 +68,7 @@ std::vector<double> WishesOf(const Pools& pools, const Snapshot& snapshot, const
     for (size_t index = 0; index < members.size(); ++index)
       wishes[members[index]] = wish * (parts[index] / sum);
   }
+  if (pools.grouped()) WishByHost(pools, plan, wishes);
   const double one_host = std::reduce(wishes.begin(), wishes.end()) / std::max(all_hosts, 1.0);
   for (const ProductView& product : pools.products()) {
     if (std::ranges::any_of(product.stocks, [&](const Stock& stock) { return wishes[stock.pool] > 0; }))

@@ -65,6 +65,11 @@ class Pools {
   Match PlaceOf(HostId id) const { return {.pool = At(id).pool, .host = At(id).place}; }
   // Its index in `views`, or -1.
   int PoolOf(HostId id) const { return At(id).pool; }
+  // Whether the plan divides the region into groups, which gateways find by their shards.
+  bool grouped() const {
+    return region_ &&
+           std::ranges::any_of(snapshot_->plan().regions(*region_).pools(), &wire::PlannedPool::has_group);
+  }
   // Its hosts that have a link.
   int SizeOf(int pool) const {
     return static_cast<int>(std::ranges::count_if(

@@ -242,7 +242,7 @@ void WarmHosts::Survey(Time now) {
 }
 
 void WarmHosts::Describe(wire::CellLoad& load) const {
-  if (active_ || !products_.empty()) shards_.Describe(pools_, load);
+  if (active_ || !products_.empty() || pools_.grouped()) shards_.Describe(pools_, load);
   for (const auto& [layout, known] : products_) {
     if (const ProductView* product = known.saves ? pools_.WithLayout(layout) : nullptr)
       load.add_warm_products(static_cast<uint64_t>(product->pipeline->product()));

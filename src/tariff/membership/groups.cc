@@ -1,6 +1,8 @@
 #include "tariff/membership/groups.h"
 
 #include <algorithm>
+#include <map>
+#include <string>
 
 #include "tariff/policy/budgets.h"
 
@@ -20,7 +22,7 @@ double BaselinesOfAHost(const Catalog& catalog, const wire::Policy::HardwareClas
 
 }  // namespace
 
-std::vector<Group> GroupsOf(const Snapshot& snapshot, int region) {
+Group WholeRegion(const Snapshot& snapshot, int region) {
   const wire::Policy& policy = snapshot.policy();
   const auto& products = snapshot.pipelines().all();
   Group group{policy.regions(region).name()};
@@ -33,7 +35,23 @@ std::vector<Group> GroupsOf(const Snapshot& snapshot, int region) {
   }
   // Or two rare hosts would make a whole region one shard.
   if (products.size() > 1) group.scarcest = group.hosts;
-  return {group};
+  return group;
+}
+
+std::vector<Group> GroupsOf(const Snapshot& snapshot, int region) {
+  std::map<uint32_t, const wire::PlannedGroup*> published;
+  for (const wire::PlannedPool& pool : snapshot.plan().regions(region).pools()) {
+    if (pool.has_group()) published[pool.group().id()] = &pool.group();
+  }
+  std::vector<Group> groups;
+  for (const auto& [id, group] : published) {
+    groups.push_back({.name = snapshot.policy().regions(region).name() + "/" + std::to_string(id),
+                      .hosts = group->hosts(),
+                      .id = id,
+                      .shards = group->shards()});
+  }
+  if (groups.empty()) groups.push_back(WholeRegion(snapshot, region));
+  return groups;
 }
 
 Pool PoolOf(const Snapshot& snapshot, int region, PoolKey key) {
@@ -42,7 +60,11 @@ Pool PoolOf(const Snapshot& snapshot, int region, PoolKey key) {
   if (planned != pools.end() && planned->company() != 0)
     return {planned->company(), planned->company_hosts()};
   if (planned == pools.end() || snapshot.pipelines().all().size() == 1) return {};
-  return {planned->pool(), planned->hosts()};
+  if (planned->joins().empty()) return {planned->pool(), planned->hosts()};
+  Pool pool;
+  for (int part = 0; part < planned->joins_size(); ++part)
+    pool.parts.emplace_back(planned->joins(part), planned->joining_hosts(part));
+  return pool;
 }
 
 Placement PlacementOf(std::span<const Member> matchers, std::span<const Group> groups) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 #include <functional>
 #include <numeric>
 #include <optional>
@@ -32,6 +33,7 @@ uint64_t Hash(std::initializer_list<std::string_view> parts) {
 }
 
 uint32_t ShardCount(const Group& group) {
+  if (group.shards > 0) return group.shards;
   const auto by_speed =
       static_cast<uint32_t>(std::min(group.baselines / kBaselinesInAShard, kMostSmallShards));
   // With no other class to meet, a host needs only a neighbour to take its requests.
@@ -51,13 +53,15 @@ Placement::Placement(std::span<const std::string> matchers, std::span<const Grou
   for (const Group& group : groups) {
     const uint32_t count = ShardCount(group);
     for (uint32_t shard = 0; shard < count; ++shard) {
-      const uint64_t key = Hash({"shard", group.name, std::to_string(shard)});
+      uint64_t key = Hash({"shard", group.name, std::to_string(shard)});
+      if (group.id != 0) key = key << 32 | group.id;
       shards_[group.name].push_back(key);
       shards.emplace_back(static_cast<double>(group.hosts) / count, key);
     }
     hosts += group.hosts;
     if (count > std::max(1U, group.hosts / kHostsInAShard) && group.scarcest == group.hosts)
       in_turns_.insert(group.name);
+    if (group.id != 0) published_[group.id] = group;
   }
   if (matchers_.empty()) return;
   // The largest go first, while there is room for them.
@@ -79,7 +83,7 @@ Placement::Placement(std::span<const std::string> matchers, std::span<const Grou
   }
 }
 
-uint64_t Placement::Key(std::string_view host, std::string_view group, Pool pool) const {
+uint64_t Placement::Key(std::string_view host, std::string_view group, const Pool& pool) const {
   const uint64_t own = Hash({"host", host});
   const auto shards = shards_.find(group);
   if (shards == shards_.end()) return own;
@@ -91,6 +95,26 @@ uint64_t Placement::Key(std::string_view host, std::string_view group, Pool pool
     open.resize(ShardsOfPool(pool.hosts, static_cast<uint32_t>(open.size())));
   }
   return std::ranges::max(open, {}, [&](uint64_t shard) { return Score(own, shard); });
+}
+
+// Weighted rendezvous hashing, so a change of the parts moves no more hosts than it must.
+std::string_view Placement::GroupOf(std::string_view host, const Pool& pool,
+                                    std::string_view otherwise) const {
+  const uint64_t own = Hash({"member", host});
+  std::string_view best = otherwise;
+  double highest = 0;
+  const auto enter = [&](const Group& group, double hosts) {
+    const double score = hosts / std::abs(std::log(Random::ToUnit(Score(own, group.id))));
+    if (score <= highest) return;
+    highest = score;
+    best = group.name;
+  };
+  for (const auto& [id, hosts] : pool.parts) {
+    if (const auto group = published_.find(id); group != published_.end()) enter(group->second, hosts);
+  }
+  if (highest > 0) return best;
+  for (const auto& [id, group] : published_) enter(group, group.hosts);
+  return best;
 }
 
 std::vector<size_t> Placement::Order(uint64_t key) const {

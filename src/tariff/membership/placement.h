@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 namespace tariff::membership {
@@ -20,6 +21,9 @@ struct Group {
   uint32_t scarcest = 0;
   // How many baselines a second they could run. 0 if unknown.
   double baselines = 0;
+  // Only of a group that the planner has published: its id, and its number of shards.
+  uint32_t id = 0;
+  uint32_t shards = 0;
 
   bool operator==(const Group&) const = default;
 };
@@ -29,6 +33,8 @@ struct Pool {
   uint64_t key = 0;
   // 0 if unknown.
   uint32_t hosts = 0;
+  // The published groups that it is divided among, by id, and the hosts that each is to get.
+  std::vector<std::pair<uint32_t, double>> parts{};
 
   bool operator==(const Pool&) const = default;
 };
@@ -49,6 +55,9 @@ uint32_t ShardCount(const Group& group);
 // How many of them a pool of that size keeps to.
 uint32_t ShardsOfPool(uint32_t hosts, uint32_t shards);
 
+// The id of the published group that a shard is of, if it is of one.
+constexpr uint32_t GroupOfShard(uint64_t shard) { return static_cast<uint32_t>(shard); }
+
 // The same on every node.
 uint64_t Hash(std::initializer_list<std::string_view> parts);
 
@@ -68,7 +77,10 @@ class Placement {
   // What stands for the host: its shard, or itself if `group` is none of the groups. A small pool keeps to
   // a few shards, since hosts that are alone at their matchers must often queue. Shards of a few fast hosts
   // would be too uneven by chance, so there hosts with numbers take turns.
-  uint64_t Key(std::string_view host, std::string_view group, Pool pool = {}) const;
+  uint64_t Key(std::string_view host, std::string_view group, const Pool& pool = {}) const;
+  // The name of the group that the host joins: a published one, by its pool's parts or else by the groups'
+  // sizes. `otherwise` if none is published.
+  std::string_view GroupOf(std::string_view host, const Pool& pool, std::string_view otherwise) const;
   // All the matchers, by index, best first.
   std::vector<size_t> Order(uint64_t key) const;
   // By key. None without a matcher.
@@ -76,6 +88,8 @@ class Placement {
 
  private:
   std::vector<uint64_t> matchers_;
+  // By id.
+  std::map<uint32_t, Group> published_;
   // By group.
   std::map<std::string, std::vector<uint64_t>, std::less<>> shards_;
   std::set<std::string, std::less<>> in_turns_;

@@ -17,6 +17,11 @@ inline constexpr uint32_t kAnySegment = 0xFFFF;
 // How many products are planned by fine segments. They make as many bids as Fennel would in 48 regions.
 constexpr int FineProducts(int regions) { return std::max(1, 48 / regions); }
 
+// Whether the plan has the gateways of `home` do without that region, and link to only a few of its matchers.
+inline bool IsFar(const Snapshot& snapshot, int home, int region) {
+  return ((snapshot.plan().regions(home).routes().far_regions() >> region) & 1) != 0;
+}
+
 // Finds each product's routes in a version's plan.
 class PlannedRoutes {
  public:

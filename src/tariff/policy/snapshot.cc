@@ -34,6 +34,14 @@ bool RoutesFit(const wire::ProductRoutes& routes, const wire::Plan& plan) {
          routes.pools_size() == routes.pool_shares_size() && std::ranges::all_of(routes.pools(), is_pool);
 }
 
+bool IsSound(const wire::PlannedPool& pool) {
+  const wire::PlannedGroup& group = pool.group();
+  return IsAmount(pool.price()) && IsAmount(pool.allowance()) &&
+         pool.joins_size() == pool.joining_hosts_size() &&
+         std::ranges::all_of(pool.joining_hosts(), IsAmount) &&
+         (!pool.has_group() || (group.id() != 0 && group.shards() > 0 && group.shards() <= kMaxCells));
+}
+
 bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
   if (plan.regions_size() != policy.regions_size()) return false;
   if (!(plan.former_deadline_ms() >= 0 && plan.former_deadline_ms() < 1e9)) return false;
@@ -47,8 +55,7 @@ bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
     if (region.class_prices_size() != policy.classes_size() ||
         !std::ranges::all_of(region.class_prices(), IsAmount) || !IsAmount(region.wish()) ||
         !std::ranges::all_of(region.class_wishes(), IsAmount) ||
-        !std::ranges::all_of(region.pools(), IsAmount, &wire::PlannedPool::price) ||
-        !std::ranges::all_of(region.pools(), IsAmount, &wire::PlannedPool::allowance) ||
+        !std::ranges::all_of(region.pools(), IsSound) ||
         (region.routes().has_otherwise() && !are_shares(region.routes().otherwise())) ||
         !std::ranges::all_of(region.routes().if_lost(), are_shares) ||
         (region.routes().has_quantities() &&
@@ -281,6 +288,9 @@ void Snapshot::CutRegion(int region, wire::State& slice) const {
     pool.set_hosts(whole.hosts());
     pool.set_company(whole.company());
     pool.set_company_hosts(whole.company_hosts());
+    if (whole.has_group()) *pool.mutable_group() = whole.group();
+    *pool.mutable_joins() = whole.joins();
+    *pool.mutable_joining_hosts() = whole.joining_hosts();
   }
 }
 

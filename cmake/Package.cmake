@@ -1,6 +1,6 @@
 # `cpack`: a Debian package of the programs, with systemd units that are not enabled and settings in /etc/tariff.
 # One drop-in for the prefix `tariff-` would also apply to a user's own units, such as tariff-ranker.
-foreach(role IN ITEMS coordinator gateway host matcher store server joined-host)
+foreach(role IN ITEMS coordinator gateway host matcher router store server joined-host)
   set(unit tariff-${role}.service)
   install(FILES deploy/systemd/${unit} DESTINATION /lib/systemd/system COMPONENT services EXCLUDE_FROM_ALL)
   install(FILES deploy/systemd/common.conf DESTINATION /lib/systemd/system/${unit}.d COMPONENT services

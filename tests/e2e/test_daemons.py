@@ -10,6 +10,7 @@ import socket
 import ssl
 import subprocess
 import time
+import urllib.error
 from pathlib import Path
 
 import pytest
@@ -116,6 +117,31 @@ def test_matchers_export_when_their_hosts_certificates_end(fleet):
     wait_for(lambda: expiry(matcher, 'of="host"') < 4, "the end")
     issue(certs, "host", days=60)
     wait_for(lambda: 59 < expiry(matcher, 'of="host"') < 61, "the renewal")
+
+
+def test_a_router_is_ready_only_once_its_matcher_serves_too(fleet):
+    seed = fleet.find("matcher")[0].address
+    node = copy_of(fleet, fleet.find("gateway")[0], 12040, "--matcher-listen", f"{fleet.ip}:12042",
+                   "--probes", f"{fleet.ip}:12043", "--seeds", seed, number="10")
+    node.command[node.command.index("gateway")] = "router"
+    probes = dataclasses.replace(node, http=f"{fleet.ip}:12043")
+    coordinators = fleet.find("coordinator")
+    try:
+        # Its gateway can start from the seed, but its matcher must read the version.
+        for coordinator in coordinators:
+            coordinator.send_signal(signal.SIGSTOP)
+        fleet.start(node, wait=False)
+        wait_for(lambda: is_answered(fleet, node), "an answer")
+        wait_for(lambda: "\ntariff_serving 1\n" in node.get(), "its gateway")
+        with pytest.raises(urllib.error.HTTPError, match="503"):
+            probes.get("/ready")
+        assert "ready" not in Path(node.log).read_text().splitlines()
+    finally:
+        for coordinator in coordinators:
+            coordinator.send_signal(signal.SIGCONT)
+    wait_for(lambda: "ready" in Path(node.log).read_text().splitlines(), "its matcher")
+    probes.get("/ready")
+    node.stop(signal.SIGTERM)
 
 
 def test_the_grpc_port_chooses_http2_in_either_order(fleet):

@@ -51,7 +51,7 @@ def test_the_package_enables_nothing_and_keeps_settings(root):
 def test_the_package_confines_its_own_units_and_no_others(root):
     units = root / "lib/systemd/system"
     assert {path.name for path in units.glob("*.d")} == {f"{unit.name}.d" for unit in units.glob("*.service")}
-    for role in (*ROLES, "store", "server", "joined-host"):
+    for role in (*ROLES, "router", "store", "server", "joined-host"):
         assert "DynamicUser=yes" in (units / f"tariff-{role}.service.d/common.conf").read_text()
     assert os.access(root / "usr/lib/tariff/renew-credentials", os.X_OK)
 

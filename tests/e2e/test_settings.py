@@ -32,6 +32,14 @@ def test_bad_settings(tmp_path, text, words):
     assert result.returncode > 0 and words in result.stderr
 
 
+@pytest.mark.parametrize("table", ["coordinator", "relay", "matcher", "router", "host", "proxy"])
+def test_the_table_of_another_role_is_passed_over(tmp_path, table):
+    (tmp_path / "fleet.toml").write_text(f"[{table}]\nname = 'other'\n[gateway]\ncerts = 'certs'")
+    result = subprocess.run([TARIFF, "gateway", "--config", "fleet.toml"], cwd=tmp_path, capture_output=True,
+                            text=True, timeout=60)
+    assert "--region is required" in result.stderr
+
+
 def test_a_folder_is_no_empty_file_of_settings(tmp_path):
     command = [TARIFF, "gateway", "--config", tmp_path]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)

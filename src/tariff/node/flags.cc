@@ -21,8 +21,8 @@ namespace {
 // Keys that may stand before the first table, for every role that has the flag.
 constexpr std::array<std::string_view, 5> kSharedKeys = {"certs", "region", "coordinators", "bind",
                                                          "log-level"};
-constexpr std::array<std::string_view, 6> kRoles = {"coordinator", "relay", "matcher",
-                                                    "gateway",     "host",  "proxy"};
+constexpr std::array<std::string_view, 7> kRoles = {"coordinator", "relay", "matcher", "gateway",
+                                                    "router",      "host",  "proxy"};
 
 [[noreturn]] void Reject(const std::string& file, const toml::source_region& place, const std::string& why) {
   const std::string line = place.begin.line > 0 ? absl::StrCat(":", place.begin.line) : "";

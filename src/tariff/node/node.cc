@@ -133,11 +133,13 @@ absl::StatusOr<std::unique_ptr<Listener>> Node::ListenOn(Switchboard& board, con
 }
 
 void Node::Run(Role& role) {
+  Time give_up_at = kNever;
+  // A rolling restart stops the next node once this one is ready, so that must cover both roles.
   Timer await_serving(loop_, [&](Time now) {
-    if (!role.Serving()) return await_serving.Set(now + kWatchPeriod);
+    if (!role.Serving() || (second && !second->role->Serving())) return await_serving.Set(now + kWatchPeriod);
+    if (give_up_at == kNever) running_ = &role;
     on_ready_ ? on_ready_() : Print("ready");
   });
-  Time give_up_at = kNever;
   Timer await_drained(loop_, [&](Time now) {
     const bool drained = role.Drained() && (!second || second->role->Drained()) && (!wind_up || wind_up());
     if (!drained && now < give_up_at) return await_drained.Set(now + kWatchPeriod);
@@ -169,7 +171,6 @@ void Node::Run(Role& role) {
   if (second) second->board->Attach(*second->role);
   network_.Attach(role);
   await_serving.Set(Now());
-  running_ = &role;
   loop_.Run();
   running_ = nullptr;
   network_.Detach();

@@ -19,7 +19,6 @@ other_tests = $(ctest) --parallel $$(( $(JOBS) / 2 + 1 )) --label-exclude '$(SIM
 # These start whole fleets, so each gets this many cores.
 FLEET_CORES = 8
 pytest = TARIFF_BIN_DIR=$(abspath $(BUILD))/bin $(PYTHON) -m pytest tests/e2e --numprocesses $$(( $$(nproc) / $(FLEET_CORES) ))
-train = rm -rf $(BUILD)-tuned/run && $(BUILD)-tuned/bin/tariff lab run --out $(BUILD)-tuned/run
 python_tests = TARIFF_BIN_DIR=$(abspath $(BUILD))/bin $(PYTHON) -m pytest tests/python
 
 .PHONY: programs onnx onnx-runtime tuned everything run test test-python test-faults test-install test-upgrade test-asan test-tsan fuzz lint format bench deb wheel install \
@@ -35,15 +34,14 @@ onnx-runtime: $(BUILD)/build.ninja
 	@tools/install-onnxruntime $(BUILD)/onnxruntime
 	cmake $(BUILD)
 
-tuned: packages ## Build faster programs into build-tuned/bin, from the profile of three short runs; wants 8 idle cores
+tuned: programs ## Build a faster tariff-host into build-tuned/bin, from the profile of a short run
 	cmake -S . -B $(BUILD)-tuned -G Ninja -DTARIFF_TESTS=OFF -DTARIFF_PROFILE=generate
-	$(call compile,$(BUILD)-tuned) --target tariff tariff-host
-	find $(BUILD)-tuned -name '*.gcda' -delete
-	$(train) scenarios/steady.toml --hosts 0.4 --traffic 0.4 --duration 20
-	$(train) scenarios/fast/fast_cards_20ms.toml --routers
-	$(train) scenarios/fast/wide_hosts.toml --routers
+	$(call compile,$(BUILD)-tuned) --target tariff-host
+	cp $(BUILD)/bin/tariff $(BUILD)-tuned/bin
+	rm -rf $(BUILD)-tuned/run && find $(BUILD)-tuned -name '*.gcda' -delete
+	$(BUILD)-tuned/bin/tariff lab run scenarios/steady.toml --hosts 0.4 --traffic 0.4 --duration 20 --out $(BUILD)-tuned/run
 	cmake $(BUILD)-tuned -DTARIFF_PROFILE=use
-	$(call compile,$(BUILD)-tuned) --target tariff tariff-host
+	$(call compile,$(BUILD)-tuned) --target tariff-host
 
 everything: $(BUILD)/build.ninja
 	$(call compile,$(BUILD))

@@ -229,34 +229,20 @@ void Fleet::StopOrContinue(NodeId node) {
   processes_[node].Signal(paused_[node] || stalls_[node] > 0 ? SIGSTOP : SIGCONT);
 }
 
-void Fleet::Stop(const std::vector<NodeId>& nodes) {
-  for (const NodeId node : nodes) {
-    processes_[node].Signal(SIGTERM);
-    processes_[node].Signal(SIGCONT);
-  }
-  const Time limit = Now() + kStopLimit;
-  for (const NodeId node : nodes) {
-    while (pid(node) != 0 && !processes_[node].Poll() && Now() < limit)
-      std::this_thread::sleep_for(kPollEvery);
-    processes_[node] = Process();
-  }
-}
-
-void Fleet::StopRouters() {
-  std::vector<NodeId> routers = nodes_;
-  std::erase_if(routers, [&](NodeId node) {
-    return About(node).kind != Node::Kind::kGateway && About(node).kind != Node::Kind::kMatcher;
-  });
-  Stop(routers);
-}
-
 Duration Fleet::StopHosts() {
   constexpr std::string_view kScoring = "scoring_cpu_us ";
   std::vector<NodeId> hosts = nodes_;
   std::erase_if(hosts, [&](NodeId node) { return About(node).kind != Node::Kind::kHost; });
-  Stop(hosts);
+  for (const NodeId host : hosts) {
+    processes_[host].Signal(SIGTERM);
+    processes_[host].Signal(SIGCONT);
+  }
+  const Time limit = Now() + kStopLimit;
   Duration scoring{};
   for (const NodeId host : hosts) {
+    while (pid(host) != 0 && !processes_[host].Poll() && Now() < limit)
+      std::this_thread::sleep_for(kPollEvery);
+    processes_[host] = Process();
     for (const std::string& line : Lines(launch_.Log(host))) {
       int64_t us = 0;
       if (line.starts_with(kScoring) && absl::SimpleAtoi(line.substr(kScoring.size()), &us))

@@ -29,8 +29,6 @@ class Fleet {
   absl::Status CheckAlive();
   // Ends the hosts cleanly, and returns the processor time that they say went to scoring.
   Duration StopHosts();
-  // Ends the gateways and matchers cleanly.
-  void StopRouters();
 
   const Launch& launch() const { return launch_; }
   const std::vector<NodeId>& nodes() const { return nodes_; }
@@ -40,8 +38,6 @@ class Fleet {
   pid_t ranker_pid(NodeId node) const { return rankers_[node].pid(); }
 
  private:
-  // Asks the nodes to end, and kills those that have not in time.
-  void Stop(const std::vector<NodeId>& nodes);
   explicit Fleet(Launch launch);
   absl::Status Furnish();
   absl::Status Spawn(NodeId node, bool first);

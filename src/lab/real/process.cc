@@ -17,7 +17,6 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
 #include "fmt/format.h"
-#include "lab/real/profile.h"
 #include "tariff/net/loop.h"
 
 namespace tariff::lab {
@@ -118,7 +117,6 @@ absl::StatusOr<Process> Process::Fork(const std::function<void()>& work) {
   if (pid < 0) return SystemError("start a process");
   if (pid == 0) {
     if (setsid() >= 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent) work();
-    WriteProfile();
     _exit(EXIT_FAILURE);
   }
   Process process;

@@ -6,7 +6,6 @@
 #include "lab/real/load.h"
 #include "lab/real/operators.h"
 #include "lab/real/pressure.h"
-#include "lab/real/profile.h"
 #include "lab/real/recorder.h"
 #include "lab/real/sandbox.h"
 #include "lab/real/try.h"
@@ -231,8 +230,6 @@ absl::Status Run::Play() {
   } else if (AnyEvent(&Event::IsChange)) {
     status.Update(interrupts_.SleepUntil(zero_ + scenario_.duration + kLinger));
   }
-  // A process that is killed writes no profile.
-  if (WritesProfile()) fleet_->StopRouters();
   return status;
 }
 

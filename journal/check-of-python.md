@@ -40,6 +40,7 @@ One test of the package failed by chance. gRPC shares connections among a proces
 To ask every ranker on each connection would also change which unary calls count as lost, so only streams do. The first version failed a call whose host had stalled during that `Describe`, which an existing test caught.
 
 **Why the tolerance has a floor.** It is a share of the request's own scores. In 16 bits, two scores that happen to lie near 0 are rounded by more than that, so the scale is at least that of made-up items.
+With every request checked, a sound attention model failed none of 3,200 in each of `float32`, `bfloat16` and `float16`. That was on a processor: no accelerator could be had for this check either.
 
 ## A connection for each call
 

@@ -43,9 +43,7 @@ class Observer {
   // Whether the answer is to be measured. A `rare` one, whose depth is not the market's, is more likely to
   // be.
   bool Draw(bool rare) {
-    // A surge must not be sampled at the old share until the next tick, just when hosts can least afford it.
-    if (static_cast<float>(++drawn_) * affordable_ > kMostInATick)
-      affordable_ = kMostInATick / static_cast<float>(drawn_);
+    ++drawn_;
     return AnswerShare() > 0 && random_.Uniform() < KeptShare(AnswerShare(), rare);
   }
   // Samples what the host measured.
@@ -63,9 +61,6 @@ class Observer {
   uint64_t dropped() const { return outbox_.dropped(); }
 
  private:
-  // Half as many again as a gateway can afford.
-  static constexpr float kMostInATick = 1500;
-
   const Catalog& catalog() const { return pipeline_->catalog(); }
   float AnswerShare() const { return std::min(guidance_->answer_share(), affordable_); }
   std::optional<int> DepthOf(const frame::Work& work, const frame::Answer& answer) const;

@@ -373,7 +373,6 @@ void HostRole::OnPeerWork(Time now, Peer& peer, frame::Work& work) {
   const Duration waited = peer.clock.Observe(now, Stamp(work.attempt.sent_at));
   const Runs::Copy copy{peer.link, work.attempt.id, waited, network().CoreWait(now, waited)};
   peer.pulser.Owe(now - copy.waited);
-  scheduler_.SetInputLag(copy.core_wait);
   if (work.tail && work.tail->has_sublease()) allowance_->OnSublease(now, peer, work.tail->sublease());
   const ProductShelf::Product* product = current_ ? shelf_.Named(work.request.product) : nullptr;
   const Pipeline* pipeline = product != nullptr ? product->pipeline.get() : nullptr;

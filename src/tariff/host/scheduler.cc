@@ -23,12 +23,6 @@ constexpr int kMostSolutionsADeadline = 50;
 // fill its thread, and leave requests unread.
 constexpr Duration kLeastForEachJob{8};
 constexpr int kFewestSolutionsADeadline = 4;
-// So many keep a dense host's lanes busy. The usual backlog would be a thousand, which do not fit in the
-// processor's cache, and then each takes twice as long.
-constexpr float kAmpleJobs = 80;
-// In deadlines. A dense host whose thread keeps requests unread for longer raises its price, since depth
-// takes most of that thread. Gateways would see to it only a deadline later.
-constexpr float kFewUnread = 0.08F;
 // Lanes are short of cores if their work takes this many times as long as the allowance would make it.
 constexpr float kShortOfCores = 1.1F;
 // After this long without a baseline, the cost of the last ones says nothing of the next.
@@ -177,11 +171,7 @@ Compute Scheduler::RoomFor(Time now, Job& job, Compute committed) {
 Knapsack::Terms Scheduler::TermsAt(Time now, Compute committed) const {
   const float rate = std::min(outlook_.allowance, outlook_.duty) * static_cast<float>(lanes_.count());
   const Price floor = std::max(floor_, now < former_until_ ? former_floor_ : Price{});
-  // What it buys then counts for more, and what it owes as before.
-  const float scale = dense_ ? kAmpleJobs / std::max(static_cast<float>(jobs_.size()), kAmpleJobs) : 1;
-  const float behind = dense_ ? std::max(Millis(input_lag_) / (kFewUnread * Millis(shortest_)), 1.F) : 1;
-  return {cell_price_ * (behind * behind), floor, (committed + Owed(now)) * scale,
-          Compute{horizon_ * Millis(deadline_) * rate * scale + 1e-3F}};
+  return {cell_price_, floor, committed + Owed(now), Compute{horizon_ * Millis(deadline_) * rate + 1e-3F}};
 }
 
 bool Scheduler::Aim(Job& job, const Knapsack::Choice& choice) {

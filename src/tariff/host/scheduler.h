@@ -54,8 +54,6 @@ class Scheduler {
   void AgePace(Time now, Pace& pace);
   // As in Network.
   void SetBrevity(float brevity) { brevity_ = brevity; }
-  // How long the latest request lay unread for lack of processor time.
-  void SetInputLag(Duration lag) { input_lag_ = lag; }
   void SetCellPrice(Price price, float horizon) {
     cell_price_ = price;
     horizon_ = horizon;
@@ -237,7 +235,6 @@ class Scheduler {
   // Several requests come in each period of writes, so answers wait for each other.
   bool busy_ = false;
   float brevity_ = 1;
-  Duration input_lag_{};
   // So many come that the host's own processor time counts.
   bool dense_ = false;
   bool hung_ = false;

@@ -1,5 +1,7 @@
 # Where the time goes
 
+This is the state before [routers](routers.md) and [short waits](short-waits.md). The last section has the table after them.
+
 `bench/one_machine.py SIZE --table` plays `one_machine` on real processes with mutual TLS, at 50 ms, for 12 s. Lanes are emulated, and scoring is real.
 The machine has 32 virtual cores of an AMD EPYC, and runs nothing else. Each cell is the range of three runs. *Before* is ca5330c5, and *after* is 44850c56, with [fixed frames](fixed-frames.md) and a faster
 [gateway](gateway-speed.md), [matcher](matcher-speed.md) and [host](host-speed.md). *Ported* is faa6d14f, in between, which took turns with *before*. *After* ran later, on another such machine.

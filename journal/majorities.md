@@ -86,7 +86,8 @@ Checked by reading each pair, before [the last review](review-of-replaced-tests.
 
 | test | as strict? |
 | --- | --- |
-| `KnownBugOfFolders`, `KnownBugOfPeerLists`, `FullOnes*` | Stricter: each now asserts the safe outcome. |
+| `KnownBugOfFolders`, `KnownBugOfPeerLists` | Stricter: each now asserts the safe outcome. |
+| `FullOnes*` | No: it is inverted, since a change that no majority has saved is now held up. |
 | `KnownBugOfHandovers` → `AHostThatRanOnAnotherMachine*` and three more | Stricter. None runs the name on both machines at once, which gives both the claim. |
 | `Release.NeedsOnly*`, `AMovedHostServesWhile*`, `OneThatRestartsWithASharedList*`, `InTheDark.NodesWait*`, `LostStore.*`, `Unheard.*` | Yes, at the new threshold. Service with half is given up on purpose. |
 | `Rolls.NoneIsBelieved*` | Yes for the cap, in four cases for two. Lanes are now checked only where the island has a majority. |

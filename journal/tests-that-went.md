@@ -29,6 +29,11 @@ A second, model-run review read fcf0bd18 and 398e7b17, and ran the tests of the 
 | `test_a_mix_is_not_served_after*` | Was an expected failure. It has the same times, allows no answer, and requires recovery after `touch`. |
 | `test_a_hidden_history*`, `test_a_hidden_sort*` | Were expected failures, which asked a misdeclared model for the right answer. They now ask for an error that names the cause, on the same inputs and more. That is as strict against a wrong answer. |
 
+## Renamed with majorities
+
+`Reshaping.ACellThatGrewAfterTheBackup*` and `Reshaping.ACutIsMadeUpForThoughOtherHosts*` are now `AddedHosts.*`, with the same limits, and also run with hosts' own claims.
+`PeerLists.OneThatRestartsAlone*` and seven others expected progress with half of the coordinators, or with full folders. [Majorities](majorities.md) lists their successors.
+
 ## Exceptions that the guarantees gained
 
 `one_call` and `second_calls = false` are new, and off by default. With either, a fault can refuse more than the promised 0.01%. The guarantees say so, and for `one_call` that is a miss and no fix: it was meant to keep all four promises.

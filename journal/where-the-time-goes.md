@@ -71,3 +71,27 @@ So fewer instructions in the roles will gain little more. The next steps are few
 - **That halving a role's instructions would halve its process.** The gateway's and matcher's fell by a third after their ports, and the processes took the same 10 to 12 µs.
 
 The lab's senders now carry 90,000 requests a second each, not 20,000, and that is part of the caller's gain.
+
+## With routers
+
+At d3729150, on 32 virtual cores of an idle AMD EPYC with nothing stolen. Each cell has three runs of `bench/one_machine.py SIZE --trip 100 --table`.
+
+| | `3x4x10` | `4x4x12` | `5x4x12` |
+| --- | --- | --- | --- |
+| requests a second | 315,000 | 504,000 | 630,000 |
+| share | 0.998–0.999 | 0.998–0.999 | 0.998–0.999 |
+| refused; those sampled were all [of the first second](cold-starts.md) | 2,350; 0; 943 | 16,149; 15,870; 2,265 | 26,311; 19,609; 19,549 |
+| late | 0 | 3; 0; 0 | 0 |
+| µs: router; host without scoring | 9–13; 8–10 | 10–11; 8–10 | 11; 10–11 |
+| in and back, ms: p50; p99 | 3.1–3.4; 5.4–5.9 | 2.2–2.9; 5.2–5.3 | 2.1–2.4; 4.7–5.3 |
+
+**None of these sizes is clean in three runs of three.** Each router there carries 52,000 to 63,000 a second, where each matcher of the earlier clean layout carried 52,000 and had no gateway to run. The three late answers are not traced.
+The microseconds include spare time that [short waits](short-waits.md) spend. On an idle Xeon, `6x4x12` held 756,000 a second at 0.996 or more in five of [six short runs](cold-starts.md), which had experiments in them.
+
+In turn with 0.5.0, three times each, on 16 cores:
+
+| | 0.5.0 | d3729150 |
+| --- | --- | --- |
+| `bidder`: µs a request; share | 203–216; 0.976 | 168–179; 0.976 |
+| `fast_cards_20ms`: µs; share | 67–71; 0.909–0.915 | 47–54; 0.918–0.921 |
+| its refusals | 20; 25; 475, and all fail the checker | 0, and all pass |

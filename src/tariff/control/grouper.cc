@@ -85,6 +85,7 @@ std::vector<int> Grouper::Amend(Time now, const Snapshot& snapshot, int index, R
   const wire::Plan::Region& before = snapshot.plan().regions(index);
   wire::Plan::Region& plan = *draft.plan.mutable_regions(index);
   std::vector<PoolUse> pools;
+  pools.reserve(region.pools.size());
   for (const auto& [key, seen] : region.pools) pools.push_back(seen.use);
   if (region.IsDue(now, before)) {
     const bool guessed = region.demand_seconds < kDemandSeconds;

@@ -44,6 +44,7 @@ std::vector<Group> GroupsOf(const Snapshot& snapshot, int region) {
     if (pool.has_group()) published[pool.group().id()] = &pool.group();
   }
   std::vector<Group> groups;
+  groups.reserve(published.size());
   for (const auto& [id, group] : published) {
     groups.push_back({.name = snapshot.policy().regions(region).name() + "/" + std::to_string(id),
                       .hosts = group->hosts(),

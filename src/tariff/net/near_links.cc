@@ -106,7 +106,7 @@ class NearLink final : public Link, public std::enable_shared_from_this<NearLink
 
 void LinkNear(Switchboard& from, Switchboard& to, std::string address, Credential credential) {
   from.SetDialler([&to, address = std::move(address),
-                   meeting = std::make_shared<Meeting>(Meeting{credential}), far = from.dialler()](
+                   meeting = std::make_shared<Meeting>(Meeting{std::move(credential)}), far = from.dialler()](
                       Switchboard& board, LinkId id, const std::string& dialled) -> std::shared_ptr<Link> {
     if (dialled != address || !to.attached()) return far(board, id, dialled);
     const LinkId accepted_id = to.NextId();

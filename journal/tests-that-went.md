@@ -32,9 +32,16 @@ A second, model-run review read fcf0bd18 and 398e7b17, and ran the tests of the 
 ## Renamed with majorities
 
 `Reshaping.ACellThatGrewAfterTheBackup*` and `Reshaping.ACutIsMadeUpForThoughOtherHosts*` are now `AddedHosts.*`, with the same limits, and also run with hosts' own claims.
-`PeerLists.OneThatRestartsAlone*` and seven others expected progress with half of the coordinators, or with full folders. [Majorities](majorities.md) lists their successors.
+
+Seven tests expected progress with exactly half of the coordinators, which is given up on purpose. Each has a [successor with an odd number](majorities.md), which a model-run review found fair:
+`Handover.AMovedHostServesWhileHalf*`, `Handover.MatchersThatForget*`, `InTheDark.NodesWaitIfHalf*`, `PartialRead.SpendsNothing*`, `PeerLists.OneThatRestartsAlone*`, `Release.NeedsOnlyHalf*` and `Rolls.NoneIsBelieved*`.
+The author's own reading was less kind to the second: its matchers no longer serve, so other tests now check what the host remembers.
+The eighth, `FullOnesAcknowledgeNoChangeButHoldUpNone`, **has no strict successor**: full folders at a majority now hold changes up.
 
 ## Exceptions that the guarantees gained
 
 `one_call` and `second_calls = false` are new, and off by default. With either, a fault can refuse more than the promised 0.01%. The guarantees say so, and for `one_call` that is a miss and no fix: it was meant to keep all four promises.
 `KnownBugOfOneCall.*` and [the known issues](../docs/known-issues.md) state each case.
+
+With majorities, the guarantees say that a fleet can go on without a change if the store and a coordinator's folder both go back while its other holders are away. That is an exception to the third promise, and no fix.
+[It happened](check-of-routers.md#changes-and-versions) in five of eight real runs. Waiting for every coordinator after such a restart might close it, and is untried.

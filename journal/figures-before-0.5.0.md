@@ -121,7 +121,7 @@ Seeds 16 to 18, with emulated lanes on 5 cores of a busy machine, and at most 0.
 
 ## The whole fleet
 
-The whole of Fennel is 30,000 host processes at 1.5 million requests a second, run by the [commands for several machines](../docs/lab.md#on-several-machines).
+The whole of Fennel is 30,000 host processes at 1.5 million requests a second, run by the [commands for several machines](../src/lab/README.md#on-several-machines).
 `fennel.toml` plays 225 million requests through a budget cut and the loss and return of a region. It ran on 148 machines of 8 cores: 132 with 227 hosts each, from
 `make tuned`, and 16 for callers. Round trips between regions are emulated.
 
@@ -139,7 +139,7 @@ The worst 3 s, and 403 of the third run's refusals, are the region's return: a m
 
 ## Six sites at 50 ms
 
-`scenarios/scale/six_sites.toml --hosts 2 --traffic 2` ran once on [12 machines](../docs/lab.md#on-several-machines) of 8 cores, with emulated lanes and round trips, shortly before the last changes to routing.
+`scenarios/scale/six_sites.toml --hosts 2 --traffic 2` ran once on [12 machines](../src/lab/README.md#on-several-machines) of 8 cores, with emulated lanes and round trips, shortly before the last changes to routing.
 It peaks at 505,000 requests a second under a cap, and then loses a site. The median machine had 9% of its time stolen, and the worst 22%. **The run fails the checker.**
 
 | | measured | aim |
@@ -307,7 +307,7 @@ The aim was under 15%, which these models miss. The largest part of the rest is 
 
 ## MovieLens
 
-[Trained models on real data](../docs/integration.md#real-models-on-real-data), served from ONNX files as two products, with the large model on a host of its own: `examples/movielens/run FOLDER --rates 200 400 800 --seconds 4`.
+[Trained models on real data](../examples/movielens/README.md), served from ONNX files as two products, with the large model on a host of its own: `examples/movielens/run FOLDER --rates 200 400 800 --seconds 4`.
 Each entry is NDCG@10 over both products, from one run on 12 cores of a busy machine. Tariff was compared with two to five pins, some with a different depth for each product.
 
 | requests a second | 200 | 400 | 800, twice, with the machine busier |

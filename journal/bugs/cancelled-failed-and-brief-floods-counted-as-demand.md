@@ -14,7 +14,7 @@ left its cell spending 0.4 of 1.6 lanes, and now over 1.4.
 
 ## Causes and fixes
 
-1. **Only rejections were taken back** from the planner's demand and the price's prediction. Now these are too, by [rules](../../docs/planning.md#requests-that-never-run) that keep any request which waited for a lane or took lane time.
+1. **Only rejections were taken back** from the planner's demand and the price's prediction. Now these are too, by [rules](../../docs/planning.md#from-reports-to-a-plan) that keep any request which waited for a lane or took lane time.
    One that is taken back after a report comes off the next.
 2. **A host says nothing of a cancel,** so its matcher went on seeing a queue. The matcher now takes an early cancel's forecast off its picture of the host. Nor does it charge for work that two rankers have failed.
 3. **A retry moved the prices as if the hosts that it may still try were the whole cell.** One step raised them up to ninefold. Only first attempts move them now.

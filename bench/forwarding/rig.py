@@ -122,9 +122,8 @@ class Rig:
             node.stop(signal.SIGTERM)
         owners = [node for node in fleet.find("matcher") if node.name.endswith("-0")]
         standbys = [node for node in fleet.find("matcher") if node not in owners]
-        if self.role in ("matcher", "matcher20"):
-            pin(standbys[0].pid, [11])
-        while flags.no_standby and standbys:
+        # Hosts choose their matchers, so a second one could take load from the one that is measured.
+        while (flags.no_standby or self.subject == "matcher") and standbys:
             standbys.pop().stop()
         roles = {"gateway": fleet.find("gateway")[:gateways], "matcher": owners, "host": fleet.find("host")}
         for kind, nodes in roles.items():

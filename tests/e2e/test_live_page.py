@@ -10,7 +10,7 @@ import grpc
 import pytest
 
 from harness import wait_for
-from operating import await_status, need, region_of, samples
+from operating import await_status, edited_policy, need, region_of, samples
 
 TWO_PRODUCTS = """
 seed = 1
@@ -104,6 +104,17 @@ def text_of(browser, element):
 
 def tone_of(browser, element):
     return browser.execute_script("return document.getElementById(arguments[0]).className", element)
+
+
+def test_the_live_page_shows_a_cap_on_power_in_kilowatts(fleet, browser):
+    policy = edited_policy(fleet, lambda text: re.sub(r"\[classes\.\w+\]", r"\g<0>\nwatts = 100", text))
+    fleet.tariff("policy", "apply", policy)
+    fleet.tariff("budget", 0.9, "--kw")
+    fleet.tariff("budget", 0.2, "--kw", "--region", "east")
+    browser.get(f"http://{fleet.find('coordinator')[0].http}/")
+    wait_for(lambda: "of 0.90 kW" in text_of(browser, "spend"), "the fleet's budget")
+    wait_for(lambda: "/ 0.20 kW" in text_of(browser, "regions"), "the region's budget")
+    assert browser.get_log("browser") == []
 
 
 def test_the_live_page_shows_what_is_not_heard_as_unknown(fleet, browser):

@@ -133,13 +133,9 @@ Scenario Faulty(int seed) {
 
 using OneCallUnderRandomFaults = ::testing::TestWithParam<int>;
 
-// These hosts share no calls. The check leaves 3 us for rounding, and a drifting clock takes 10 us from a
-// call of 50 ms.
-constexpr const char* kShortByDrift = "answers_in_overfull_calls";
-
 TEST_P(OneCallUnderRandomFaults, BreaksNoPromise) {
   CountedTrial trial(Faulty(GetParam()), Calls::kOne);
-  trial.FinishAndCheck({kShortByDrift});
+  trial.FinishAndCheck();
   EXPECT_LT(trial.Unanswered(), std::ssize(trial.records()) / 1000);
   EXPECT_EQ(trial.Unanswered(18s), 0);
   EXPECT_LE(trial.CallsARequest(), 1.03);
@@ -147,8 +143,7 @@ TEST_P(OneCallUnderRandomFaults, BreaksNoPromise) {
 
 TEST_P(OneCallUnderRandomFaults, RepeatsNothingIfThatIsForbidden) {
   CountedTrial trial(Faulty(GetParam()), Calls::kNeverTwo);
-  trial.FinishAndCheck(
-      {"refused_by_worst_fault", "refused_by_worst_loss", "refused_without_cause", kShortByDrift});
+  trial.FinishAndCheck({"refused_by_worst_fault", "refused_by_worst_loss", "refused_without_cause"});
   EXPECT_EQ(trial.MostCalls(), 1);
   EXPECT_EQ(trial.Unanswered(18s), 0);
 }
@@ -186,7 +181,7 @@ TEST(KnownBugOfOneCall, ASlowdownOfAllReplicasRefusesOverOneInTenThousand) {
 
 TEST(KnownBugOfOneCall, OverlappingFaultsRefuseOverOneInAThousand) {
   CountedTrial trial(Faulty(7), Calls::kOne);
-  trial.FinishAndCheck({"refused_by_worst_fault", kShortByDrift});
+  trial.FinishAndCheck({"refused_by_worst_fault"});
   EXPECT_EQ(trial.Unanswered(18s), 0);
   KNOWN_TO_FAIL(EXPECT_LT(trial.Unanswered(), std::ssize(trial.records()) / 1000));
 }
@@ -195,7 +190,7 @@ TEST(KnownBugOfOneCall, OverlappingFaultsRefuseOverOneInAThousand) {
 TEST(KnownBugOfOneCall, WithoutSecondCallsRefusalsOutlastTheFaults) {
   const double afterwards = FirstAbove(0, Faulty(0), 20, [](const Scenario& scenario) {
     CountedTrial trial(scenario, Calls::kNeverTwo);
-    trial.FinishAndCheck({"refused_by_worst_fault", "refused_without_cause", kShortByDrift});
+    trial.FinishAndCheck({"refused_by_worst_fault", "refused_without_cause"});
     EXPECT_EQ(trial.MostCalls(), 1);
     return static_cast<double>(trial.Unanswered(18s));
   });
@@ -215,10 +210,10 @@ TEST(KnownBugOfOneCall, ASlowHostRefusesABaselineThatItHasRoomFor) {
   KNOWN_TO_FAIL(EXPECT_EQ(tenfold.Figure("refusals_under_hard_limit") + twentyfold, 0));
 }
 
-TEST(KnownBugOfOneCall, TheCheckerTakesADriftingClockForAnOverfullCall) {
+TEST(OneCall, TheCheckerTakesNoDriftingClockForAnOverfullCall) {
   CountedTrial trial(Faulty(4), Calls::kOne);
-  trial.FinishAndCheck({kShortByDrift});
-  KNOWN_TO_FAIL(EXPECT_LE(trial.Figure(kShortByDrift), 0.005 * trial.Figure("answers_tied_to_grants")));
+  trial.FinishAndCheck();
+  EXPECT_LE(trial.Figure("answers_in_overfull_calls"), 0.005 * trial.Figure("answers_tied_to_grants"));
   Scenario steady = Faulty(4);
   steady.clock_drift = 0;
   CountedTrial(steady, Calls::kOne).FinishAndCheck();

@@ -129,6 +129,20 @@ TEST_F(MatchersBooks, AnExplanationMadeForTheLogStaysHereThoughTheDepthsHaveChan
   EXPECT_FALSE(reply.outcome.answer->tail->has_explanation());
 }
 
+TEST_F(MatchersBooks, AnExplanationsTimesNestThoughTheHostBeganForAnotherMatcher) {
+  Order& order = Take({}, 1, true);
+  order.work.request.explain = true;
+  order.started = Time{};
+  order.matched_at = Time(FromMillis(2));
+  frame::Reply reply;
+  reply.outcome.answer.emplace().host = "east/gen1/0";
+  reply.outcome.answer->tail.Edit().mutable_explanation()->set_host_ms(40);
+  books_.OnAnswer(Time(FromMillis(10)), order, reply);
+  const v1::Explanation& times = reply.outcome.answer->tail->explanation();
+  EXPECT_FLOAT_EQ(times.matcher_ms(), 10);
+  EXPECT_FLOAT_EQ(times.earlier_ms() + times.host_ms(), 10);
+}
+
 TEST_F(MatchersBooks, AnExplanationMadeForAnotherCopysLogStaysHere) {
   Order& order = Take({}, 1, true);
   order.work.request.explain = false;

@@ -1,6 +1,5 @@
-#include <gtest/gtest-spi.h>
-
 #include "stage/staged_policy.h"
+#include "tariff/admin/diff.h"
 #include "tariff/economy/estimate.h"
 #include "tariff/economy/forced_depth.h"
 #include "tariff/gateway/estimator.h"
@@ -77,9 +76,7 @@ TEST_F(Arms, AHoldoutsDepthIsForcedAndItsBidIsNotItsWorth) {
   EXPECT_GT(held_out, 10);
 }
 
-using KnownBugOfHoldouts = Arms;
-
-TEST_F(KnownBugOfHoldouts, StagedUsersLeaveOneWhoseDepthIsRedefined) {
+TEST_F(Arms, StagedUsersStayInAHoldoutWhoseDepthIsRedefined) {
   Replacements edits = {
       {"[classes.gen2]", "[learning]\nholdout = { share = 0.5, depth = 'deep' }\n[classes.gen2]"}};
   ASSERT_EQ(Make(Apply(edits)), "");
@@ -87,11 +84,28 @@ TEST_F(KnownBugOfHoldouts, StagedUsersLeaveOneWhoseDepthIsRedefined) {
   ASSERT_EQ(Make(Stage(edits)), "");
   const auto held_out = [&](bool candidate) {
     int count = 0;
-    for (int request = 0; request < 40; ++request) count += Estimate(candidate).bid.study->holdout() ? 1 : 0;
+    for (int request = 0; request < 40; ++request) {
+      const frame::Work work = Estimate(candidate);
+      if (!work.bid.study->holdout()) continue;
+      ++count;
+      EXPECT_EQ(AssignedDepth(*snapshot_->pipelines().Named(""), work.bid), candidate ? 2 : 1);
+    }
     return count;
   };
   EXPECT_GT(held_out(false), 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(held_out(true), 10), "held_out");
+  EXPECT_GT(held_out(true), 10);
+}
+
+TEST_F(Arms, ADeadlineOfItsOwnIsAllThatChangesForTheDefaultProduct) {
+  wire::Policy::Product table = TopLevelProduct(policy());
+  table.set_deadline_ms(120);
+  wire::ChangeRequest request = Stage({});
+  SetTable(table, *request.mutable_stage()->mutable_change()->mutable_apply()->mutable_policy());
+  const wire::Policy before = policy();
+  ASSERT_EQ(Make(request), "");
+  EXPECT_EQ(policy().rollout().summary(), "+ products.default.deadline_ms = 120");
+  ASSERT_EQ(Make(Move(wire::Rollout::PROMOTED)), "");
+  EXPECT_EQ(Summarize(Diff(policy(), before)), "- products.default.deadline_ms = 120");
 }
 
 }  // namespace

@@ -53,8 +53,8 @@ void CheckCover(const Evidence& evidence, const Jobs& jobs, const Job& job, Find
     findings.Offend("optional_work_called_baseline", describe);
   }
   // A request pays for a call in proportion to its items, so it pays too little for one that is overfull.
-  // That part is small, and so only rounding is allowed for.
-  if (work.calls_us > 0 && granted + job.grants + 2 < least)
+  // That part is small, and so only rounding and the drift of the host's clock are allowed for.
+  if (work.calls_us > 0 && granted + job.grants + 2 < least * (1 - evidence.scenario.clock_drift))
     findings.Offend("answers_in_overfull_calls", describe);
 }
 

@@ -1,5 +1,6 @@
 #include "tariff/admin/diff.h"
 
+#include <algorithm>
 #include <map>
 
 #include "absl/strings/match.h"
@@ -7,6 +8,7 @@
 #include "absl/strings/str_join.h"
 #include "tariff/admin/stage_text.h"
 #include "tariff/economy/arms.h"
+#include "tariff/economy/catalog.h"
 #include "tariff/economy/utf8.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/products.h"
@@ -68,9 +70,21 @@ void DiffRollouts(const wire::Policy& before, const wire::Policy& after, std::ve
   }
 }
 
-}  // namespace
+bool ListsDefault(const wire::Policy& policy) { return Named(policy.products(), kDefaultProduct) != nullptr; }
 
-std::vector<wire::Difference> Diff(const wire::Policy& before, const wire::Policy& after) {
+// The same policy, with the product `default` listed among the others.
+wire::Policy WithDefaultListed(wire::Policy policy) {
+  if (!HasTopLevelProduct(policy)) return policy;
+  wire::Policy::Product table = TopLevelProduct(policy);
+  // Only a table with a deadline is listed.
+  table.set_deadline_ms(0);
+  SetTable(std::move(table), policy);
+  std::ranges::find(*policy.mutable_products(), kDefaultProduct, &wire::Policy::Product::name)
+      ->clear_deadline_ms();
+  return policy;
+}
+
+std::vector<wire::Difference> DiffPaths(const wire::Policy& before, const wire::Policy& after) {
   std::map<std::string, std::string> old;
   for (Setting& line : Lines(before)) old.emplace(line.Path(), std::move(line.value));
   std::vector<wire::Difference> differences;
@@ -91,6 +105,15 @@ std::vector<wire::Difference> Diff(const wire::Policy& before, const wire::Polic
     DiffOrder(table + ".depths", was->depths(), product.depths(), differences);
   }
   return differences;
+}
+
+}  // namespace
+
+std::vector<wire::Difference> Diff(const wire::Policy& before, const wire::Policy& after) {
+  if (ListsDefault(before) == ListsDefault(after)) return DiffPaths(before, after);
+  // A deadline of its own moves `default` from the top of the policy, which changes none of its other
+  // settings.
+  return DiffPaths(WithDefaultListed(before), WithDefaultListed(after));
 }
 
 std::optional<std::string> StagedProduct(const wire::Change& change) {

@@ -9,10 +9,14 @@ std::optional<int> PinnedDepth(const Pipeline& pipeline, const frame::Bid& bid) 
   return pipeline.arm(bid.study->candidate() && !pipeline.arm(true).on_trial).fixed_depth;
 }
 
+std::optional<int> HoldoutDepth(const Pipeline& pipeline, bool candidate) {
+  return pipeline.SeenBy(candidate).FindDepth(pipeline.learning().holdout_depth());
+}
+
 std::optional<int> AssignedDepth(const Pipeline& pipeline, const frame::Bid& bid) {
   const wire::Study& study = *bid.study;
   if (study.holdout() && !pipeline.pinned_depth()) {
-    const std::optional<int> depth = pipeline.catalog().FindDepth(pipeline.learning().holdout_depth());
+    const std::optional<int> depth = HoldoutDepth(pipeline, study.candidate());
     // Nobody can outbid a baseline.
     return depth && depth != kBaseline && Has(pipeline.SeenBy(study.candidate()).enabled(), *depth)
                ? depth

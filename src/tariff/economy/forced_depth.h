@@ -10,7 +10,9 @@ namespace tariff {
 
 // The pin of its product, or of its arm. A trial's users have the other arm's, for when they miss the model.
 std::optional<int> PinnedDepth(const Pipeline& pipeline, const frame::Bid& bid);
-// That of the trial or holdout that it is in. A trial comes before a pin, if a host can serve it.
+// The depth that has the holdout's name in that arm. A staged change may have given it other stages.
+std::optional<int> HoldoutDepth(const Pipeline& pipeline, bool candidate);
+// The depth of the trial or holdout that it is in. A trial comes before a pin, if a host can serve it.
 std::optional<int> AssignedDepth(const Pipeline& pipeline, const frame::Bid& bid);
 
 }  // namespace tariff

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "tariff/economy/estimate.h"
+#include "tariff/economy/forced_depth.h"
 #include "tariff/economy/product_salt.h"
 #include "tariff/learn/sample.h"
 
@@ -50,7 +51,7 @@ void Experiments::Adopt(const Snapshot& snapshot, const PipelinePtr& pipeline) {
   holdout_salt_ = kHoldoutSalt ^ SaltOf(pipeline->product());
   costs_ = pipeline->catalog().StatedCosts();
   most_credit_ = std::ranges::max(costs_) * 2;
-  holdout_depth_ = pipeline->catalog().FindDepth(pipeline->learning().holdout_depth());
+  holdout_depths_ = {HoldoutDepth(*pipeline, false), HoldoutDepth(*pipeline, true)};
   judging_cost_.reset();
   const wire::Policy::Learning& settings = pipeline->learning();
   if (const std::optional<int> judge = pipeline->catalog().FindScorer(settings.judge())) {
@@ -95,7 +96,8 @@ void Experiments::Assign(const Guide& guidance, DepthSet offered, float mean_val
   if (pipeline_->staged() &&
       Fix(pipeline_->arm(work.bid.study->candidate()), guidance, offered, HighBid(mean_value), work))
     return;
-  if (holdout_depth_ && HoldOut(guidance, offered, HighBid(mean_value), work)) return;
+  const std::optional<int>& holdout = holdout_depths_[work.bid.study->candidate() ? 1 : 0];
+  if (holdout && HoldOut(*holdout, guidance, offered, HighBid(mean_value), work)) return;
   exploring_ = guidance.exploring();
   const double draw = random_.Uniform();
   const double share = guidance.ExploringAmong(offered);
@@ -103,8 +105,9 @@ void Experiments::Assign(const Guide& guidance, DepthSet offered, float mean_val
   if (share > 0) work.bid.propensity = static_cast<float>(1 - share);
 }
 
-bool Experiments::HoldOut(const Guide& guidance, DepthSet offered, float high_bid, frame::Work& work) {
-  if (!Has(offered, *holdout_depth_)) {
+bool Experiments::HoldOut(int depth, const Guide& guidance, DepthSet offered, float high_bid,
+                          frame::Work& work) {
+  if (!Has(offered, depth)) {
     work.bid.study.Edit().set_outside_holdout(true);
     return false;
   }
@@ -113,7 +116,7 @@ bool Experiments::HoldOut(const Guide& guidance, DepthSet offered, float high_bi
   work.bid.study.Edit().set_holdout(true);
   KeepTrueWorth(work);
   work.bid.value = high_bid;
-  Steer(*holdout_depth_, offered, guidance->least_gain(), floor_ * kHighBid, work);
+  Steer(depth, offered, guidance->least_gain(), floor_ * kHighBid, work);
   return true;
 }
 

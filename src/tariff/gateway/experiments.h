@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "tariff/economy/random.h"
 #include "tariff/frame/types.h"
 #include "tariff/gateway/guide.h"
@@ -25,7 +27,7 @@ class Experiments {
  private:
   // Each returns whether it has picked the request.
   bool Fix(const Arm& arm, const Guide& guidance, DepthSet offered, float high_bid, frame::Work& work) const;
-  bool HoldOut(const Guide& guidance, DepthSet offered, float high_bid, frame::Work& work);
+  bool HoldOut(int depth, const Guide& guidance, DepthSet offered, float high_bid, frame::Work& work);
   // `draw` is from 0 to 1.
   void Explore(const Guide& guidance, DepthSet offered, double draw, float mean_value, frame::Work& work);
   // Chooses the depth, if any, and notes the chance of that choice.
@@ -51,7 +53,8 @@ class Experiments {
   float exploring_ = 0;
   Compute credit_;
   Compute most_credit_;
-  std::optional<int> holdout_depth_;
+  // For the stable arm, and for the candidate's.
+  std::array<std::optional<int>, 2> holdout_depths_;
   uint64_t holdout_salt_ = 0;
   // Under a judge, at the policy's figures: what judging each depth once would cost, and an answer's mean
   // cost.

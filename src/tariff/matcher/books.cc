@@ -115,6 +115,8 @@ void Books::Explain(Time now, const Order& order, frame::Answer& answer) const {
   v1::Explanation& explanation = *answer.tail.Edit().mutable_explanation();
   explanation.set_matcher_ms(Millis(now - order.started));
   explanation.set_earlier_ms(Millis(order.matched_at - order.started));
+  // The host may have begun the request for an earlier attempt, whose time the hops above count already.
+  explanation.set_host_ms(std::min<float>(explanation.host_ms(), Millis(now - order.matched_at)));
   if (work.terms.fixed_depth == kBaseline) explanation.set_stop(WhyOnlyTheBaseline(order));
   if (order.match.lacks_the_best && explanation.stop() == v1::Explanation::DEEPEST)
     explanation.set_stop(v1::Explanation::PLACEMENT);

@@ -17,6 +17,13 @@ const hidesHosts = (status) => status.regions.some((region) => region.unknown_ho
 /** @param {number | undefined} count @param {boolean} partial */
 const lanesAtLeast = (count, partial) => ifKnown(count, (known) => `${partial ? "≥ " : ""}${lanes(known)}`);
 
+/**
+ * The fleet's or a region's figures, in the unit that its budget counts.
+ * @param {Status | Region} scope
+ */
+const account = ({ spend, budget, power }) =>
+  power ? { spend: power.spend_kw, budget: power.budget_kw, unit: "kW" } : { spend, budget, unit: "lanes" };
+
 /** @param {string} id @param {string} text @param {string} tone */
 function drawPill(id, text, tone) {
   fill(id, text);
@@ -54,9 +61,10 @@ function drawTiles(status) {
   const resting = sum(status.regions.flatMap((region) => region.classes.map((pool) => pool.resting_hosts)));
   const partial = hidesHosts(status);
   const rest = resting > 0 ? `, ${atLeast(resting, partial)} resting` : "";
-  const spend = spendUnderBudget(status, status);
-  const used = ifKnown(spend, (known) => `${partial ? "≥ " : ""}${whole(percent(known, status.budget))}%`);
-  const spent = `${lanesAtLeast(spend, partial)} of ${lanes(status.budget)} lanes`;
+  const { budget, unit } = account(status);
+  const spend = spendUnderBudget(account(status), status);
+  const used = ifKnown(spend, (known) => `${partial ? "≥ " : ""}${whole(percent(known, budget))}%`);
+  const spent = `${lanesAtLeast(spend, partial)} of ${lanes(budget)} ${unit}`;
   drawTile("spend", used, `${spent}, price ${figure(status.price)}`);
   const tone = live === 0 ? "bad" : live < hosts ? "warn" : "";
   drawTile("hosts", atLeast(live, partial), `of ${whole(hosts)}${rest}`, tone);
@@ -88,13 +96,15 @@ function describeRollout([product, { step, share, region, trial_depth, summary, 
 /** @param {Status} status */
 function notices(status) {
   const floors = status.price_floors.map((it) => `${it.region || "*"}/${it.hardware || "*"} at ${it.price}`);
-  const stranded = status.regions.filter((it) => it.stranded > 0).map((it) => `${lanes(it.stranded)} in ${it.name}`);
+  const stranded = status.regions
+    .filter((it) => it.stranded > 0)
+    .map((it) => `${lanes(it.power?.stranded_kw ?? it.stranded)} in ${it.name}`);
   const unknown = status.regions.filter((it) => it.unknown_hosts > 0);
   const unheard = status.regions.filter((it) => it.silent_gateways > 0);
   const warnings =
     listed("Gateways whose traffic is unknown", unheard.map((it) => `${whole(it.silent_gateways)} in ${it.name}`)) +
     listed("Hosts whose spend is unknown", unknown.map((it) => `${whole(it.unknown_hosts)} in ${it.name}`)) +
-    listed("Lanes stranded with silent hosts", stranded) +
+    listed(`${status.power ? "Kilowatts" : "Lanes"} stranded with silent hosts`, stranded) +
     listed("Caps", status.power_caps.map(describeCap)) +
     listed("Staged", Object.entries(status.rollouts).map(describeRollout)) +
     listed("Pinned to", ofProducts(status, (it) => (it.pinned_depth && !it.shadow ? [it.pinned_depth] : []))) +
@@ -118,12 +128,12 @@ const drawNotices = (status) => fill("notices", ...notices(status));
 
 /**
  * What was spent before a cut is no overspend, so it is left out, as `tariff status` leaves it out.
- * @param {Status | Region} scope @param {Status} status
+ * @param {{ spend?: number, budget: number }} scope @param {Status} status
  */
 const spendUnderBudget = ({ spend, budget }, status) => (status.spend_predates_change && (spend ?? 0) > budget ? undefined : spend);
 
 /** @param {Region} region @param {Status} status */
-const budgetUsed = (region, status) => (100 * (spendUnderBudget(region, status) ?? NaN)) / region.budget;
+const budgetUsed = (region, status) => (100 * (spendUnderBudget(account(region), status) ?? NaN)) / account(region).budget;
 
 /**
  * Says in each picture's caption what it leaves out, now or at any time that it spans.
@@ -172,13 +182,13 @@ function drawCharts(status, history) {
  * @param {import("./status").Pool} pool @param {number | undefined} limit
  * @param {number} planPrice @param {string} tint
  */
-function poolCells(pool, limit, planPrice, tint) {
+function poolCells(pool, limit, planPrice, tint, unit = "") {
   const partial = pool.unknown_hosts > 0;
   const live = atLeast(pool.live_hosts, partial);
   return [
     html("span", pool.live_hosts < pool.hosts ? "warn" : "", `${live} / ${whole(pool.hosts)}`),
     meter(percent(pool.spend || 0, limit || 0), tint),
-    `${lanesAtLeast(pool.spend, partial)} / ${lanesAtLeast(limit, partial && "allowance" in pool)}`,
+    `${lanesAtLeast(pool.spend, partial)} / ${lanesAtLeast(limit, partial && "allowance" in pool)}${unit}`,
     figure(planPrice),
     ifKnown(pool.cell_price, figure),
   ];
@@ -195,7 +205,9 @@ function drawRegions(status) {
       const rest = pool.resting_hosts > 0 ? `${atLeast(pool.resting_hosts, pool.unknown_hosts > 0)} resting` : "";
       return row("class", pool.name, ...cells, ifKnown(pool.backlog_ms, (ms) => `${whole(ms)} ms`), rest);
     });
-    return [row("region", name, ...poolCells(region, region.budget, region.price, tint), "", limit), ...classes];
+    const { spend, budget } = account(region);
+    const cells = poolCells({ ...region, spend }, budget, region.price, tint, region.power ? " kW" : "");
+    return [row("region", name, ...cells, "", limit), ...classes];
   });
   fill("regions", ...rows);
 }

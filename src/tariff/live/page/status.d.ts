@@ -25,6 +25,12 @@ export interface HardwareClass extends Pool {
   backlog_ms?: number;
 }
 
+export interface Power {
+  spend_kw?: number;
+  budget_kw: number;
+  stranded_kw: number;
+}
+
 export interface Region extends Pool {
   version_in_force: string;
   version_last_heard: string;
@@ -33,6 +39,7 @@ export interface Region extends Pool {
   price: number;
   limit: string;
   stranded: number;
+  power?: Power;
   silent_gateways: number;
   silent_matchers: number;
   classes: HardwareClass[];
@@ -118,6 +125,7 @@ export interface Status {
   deadline_ms: number;
   spend?: number;
   budget: number;
+  power?: Power;
   price: number;
   traffic?: Traffic;
   regions: Region[];

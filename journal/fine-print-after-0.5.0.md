@@ -345,3 +345,8 @@ a product's samples go up, and its model comes down, once in 20 ms times the num
 
 Each gateway counts about one of a busy user's requests in 10 s, drawn at random, so that a few users do not decide the result. Errors count as refusals.
 An absurd outcome is passed over, and so is a repeat of any of the last 50,000. Each thread of a gateway passes on 500 reported outcomes a second, the latest first, and keeps up to 50,000 waiting.
+
+## Calls that cannot be stopped (guarantees)
+
+At allowance `a`, an overrun of `X` seconds adds `X (1 - a) / a` to that lane's second. Work that ran ahead of the lane's pace adds up to 0.1 for depth, and 0.4 after a burst of baselines.
+The host sizes later calls by the slow one. If that took more than a second's allowance, the lane serves only baselines for up to 10 s.

@@ -32,7 +32,7 @@ Ties, NaN, infinities, empty lists and repeated ids did as documented. No answer
 | A masked array lost its mask. | It is refused. |
 | Beside `light`, a scorer named `*/light` would have had its requests scored by `light`. This was found by reading. | Such names are refused. |
 
-Still [open](../docs/known-issues.md): scores of `float64` can tie as `float32`, and a ranker without streams is not asked again unless it names products or a call fails.
+Two were [mended later](last-wrong-rankings.md): scores of `float64` tied as `float32`, and a ranker without streams was not asked again unless it named products or a call failed.
 
 One test of the package failed by chance. gRPC shares connections among a process's channels, so a new client inherited a closed one's wait to reconnect, in 18 tries of 150. With a pool for each client, none did.
 

@@ -116,7 +116,7 @@ A host that starts has only the files. Version 2's graph beside version 1's data
 
 | rule | verdict |
 | --- | --- |
-| Demand a checksum. | The only sound one. But exporters write none, so it would refuse every model with external data that runs today, and add a step to each export. |
+| Demand a checksum. | The only sound one. It lost at first, since exporters write none. [It has since replaced the others.](last-wrong-rankings.md) |
 | Verify a checksum that is there. | Chosen. Such data may also keep its name. |
 | Remember pairs on the host's disk. | It does nothing for a new machine or pod, which is when hosts start. |
 | Wait while the two were written further apart than a copy takes. | Chosen: a minute, and 10 MB a second. A mix's files lie as far apart as its versions do. The host serves by itself once the copy ends, unless that paused for longer. |
@@ -125,4 +125,3 @@ A host that starts has only the files. Version 2's graph beside version 1's data
 
 - An effect of the list on a request that is not sampled, or within the tolerance, or in a model that adds noise.
 - A wrong `column`, features in the wrong order, or a false `zero_padding` or `repeated`.
-- The mix of a host that starts in the middle of a copy, without a checksum, if a build tool has set all times alike or if about a minute lies between the versions.

@@ -19,11 +19,14 @@ Array = NDArray[Any]
 
 # Stock messages whose `value` is a field of bytes, by that field's number.
 CARRIERS: dict[int, Any] = {1: wrappers_pb2.BytesValue, 2: any_pb2.Any}
+LENGTH_DELIMITED = 2
 
 
 def write_reals(message: Message, number: int, array: Array, dtype: str) -> None:
-    carrier = CARRIERS[number](value=array.astype(dtype, copy=False).tobytes())
-    message.MergeFromString(carrier.SerializeToString())
+    """`number` is under 16, so that its tag is one byte, which takes the place of the carrier's."""
+    if array.size:
+        carrier = wrappers_pb2.BytesValue(value=array.astype(dtype, copy=False).tobytes())
+        message.MergeFromString(bytes([number << 3 | LENGTH_DELIMITED]) + carrier.SerializeToString()[1:])
 
 
 def read_reals(message: Message, number: int, dtype: str) -> Array:

@@ -20,6 +20,7 @@ class Part:
     items: int
     request: int = 0  # its place in the call
     first: int = 0  # its first item's place in the request
+    padded: bool = False  # for a trial: its lists are padded to their longest
 
 
 class Layout:
@@ -32,15 +33,15 @@ class Layout:
             raise BadModel("each input must be a Floats, Ints, Mask or Owner")
         leads = {it.lead for it in self.features.values()}
         # Items lie in a row for each request, or else end to end.
-        self._nested = ("batch", "items") in leads
-        if self._nested == (("items",) in leads):
+        self.nested = ("batch", "items") in leads
+        if self.nested == (("items",) in leads):
             raise BadModel('some input must have "items", and either all or none of those have "batch" too')
-        if self._nested and self._owners:
+        if self.nested and self._owners:
             raise BadModel('an Owner is for a model whose items have no "batch"')
         for name, of in self._masks.items():
             if of not in self.features:
                 raise BadModel(f"the mask '{name}' is of '{of}', which is no input of Floats or Ints")
-        knows_owners = self._nested or bool(self._owners) or ("batch",) not in leads
+        knows_owners = self.nested or bool(self._owners) or ("batch",) not in leads
         self.shares = knows_owners and not listwise and () not in leads
         self._unpadded = [name for name, it in self.features.items() if it.has_length and it.pad is None]
 
@@ -83,13 +84,15 @@ class Layout:
     def join(self, parts: Sequence[Part]) -> dict[str, Array]:
         """Returns the model's arguments. They are copies, so a model may write to them."""
         counts = np.array([part.items for part in parts])
-        arrays = {name: _stack([part.rows[name] for part in parts], it.pad)
+        # An empty list is padded even alone, as it would be beside others.
+        least = {name: it.longest if parts[0].padded else 1 for name, it in self.features.items()}
+        arrays = {name: _stack([part.rows[name] for part in parts], it.pad, least[name])
                   for name, it in self.features.items()}
         for name, of in self._masks.items():
             kept = 1 + self.features[of].has_length
             ones = [np.ones(part.rows[of].shape[:kept], bool) for part in parts]
-            arrays[name] = _stack(ones, None if self.features[of].pad is None else False)
-        if self._nested:
+            arrays[name] = _stack(ones, None if self.features[of].pad is None else False, least[of])
+        if self.nested:
             # A short row repeats its last item, which is valid input wherever zeros are not.
             columns = np.arange(counts.max())
             picks = (counts.cumsum() - counts)[:, None] + np.minimum(columns, counts[:, None] - 1)
@@ -108,12 +111,12 @@ class Layout:
     def split(self, parts: Sequence[Part], scores: Array) -> list[Array]:
         """Returns each part's scores, without those of padding."""
         counts = [part.items for part in parts]
-        shape = (len(parts), max(counts)) if self._nested else (sum(counts),)
+        shape = (len(parts), max(counts)) if self.nested else (sum(counts),)
         if scores.shape not in (shape, (*shape, 1)):
             raise BadModel(f"the model returned the shape {scores.shape}, where one score for each item "
                            f"is {shape}. If it has several heads, return one of them or their sum")
         scores = scores.reshape(shape)
-        if self._nested:
+        if self.nested:
             return [row[:count] for row, count in zip(scores, counts)]
         ends = np.cumsum(counts).tolist()
         return [scores[end - count:end] for end, count in zip(ends, counts)]
@@ -122,15 +125,14 @@ class Layout:
         return {name: it[places] if self.features[name].has_items else it for name, it in part.rows.items()}
 
     def _room(self, part: Part, run: Sequence[Part]) -> int:
-        return run[0].items if self._nested else part.items
+        return run[0].items if self.nested else part.items
 
 
-def _stack(parts: Sequence[Array], pad: float | None) -> Array:
-    """Joins rows, and with `pad` fills their lists to one length."""
+def _stack(parts: Sequence[Array], pad: float | None, least: int) -> Array:
+    """Joins rows, and with `pad` fills their lists to one length of `least` or more."""
     if pad is None:
         return np.concatenate(parts)
-    # An empty list is padded even alone, as it would be beside others.
-    length = max(1, *(it.shape[1] for it in parts))
+    length = max(least, *(it.shape[1] for it in parts))
     joined = np.full((sum(map(len, parts)), length, *parts[0].shape[2:]), pad, parts[0].dtype)
     at = 0
     for rows in parts:

@@ -45,7 +45,7 @@ class Scorer:
         if batch_items < 1:
             raise BadModel("batch_items must be at least 1")
         self.listwise, self.batch_items = listwise, batch_items
-        self._model, self._rounding = model, rounding
+        self._model = model
         self._layout = Layout(inputs, listwise, batch_items)
         self._trials = Trials(self._layout, self._scores, rounding)
         self._sample = self._trials.sample()
@@ -55,14 +55,12 @@ class Scorer:
 
     def prepare(self) -> None:
         """Checks the declaration and warms the model up, or raises BadModel."""
-        self._trials.run_all()
-        if not self.listwise:
-            self._audit = Audit(self._layout, self._scores, self._rounding, self._scores([self._sample])[0])
+        self._audit = self._trials.run_all()
 
     def score(self, call: ScoreCall) -> ScoreCallResponse:
         """Answers a host's call. One thread at a time may call this."""
         began = self._clock()
-        results = [Result(np.empty(len(asked.items.ids), np.float32)) for asked in call.requests]
+        results = [Result(np.zeros(len(asked.items.ids), np.float32)) for asked in call.requests]
         parts = []
         for place, (asked, result) in enumerate(zip(call.requests, results)):
             try:
@@ -89,7 +87,7 @@ class Scorer:
     def _run(self, arguments: dict[str, Array]) -> tuple[Array, float | None]:
         """Returns the model's output, and the seconds that it took by a device's own clock."""
         output = self._model(**arguments)
-        if not isinstance(output, np.ndarray) or output.dtype.kind != "f":
+        if not isinstance(output, np.ndarray) or output.dtype.kind != "f" or output.itemsize > 8:
             raise not_scores(output)
         return output, None
 
@@ -104,7 +102,7 @@ class Scorer:
         if device_s is not None:
             self._uncharged_s += time.perf_counter() - began - device_s
         # This copies, since a model may use its output's memory again.
-        scores = self._layout.split(parts, output.astype(np.float32))
+        scores = self._layout.split(parts, output.astype(np.promote_types(output.dtype, np.float32)))
         if np.isnan(output).any() and any(np.isnan(it).any() for it in scores):
             raise BadModel("the model gave an item the score NaN")
         return scores
@@ -120,12 +118,15 @@ class Scorer:
         except Exception as error:
             return error
         for part, own in zip(run, scores):
-            results[part.request].scores[part.first:part.first + part.items] = own
+            result = results[part.request]
+            if own.itemsize > result.scores.itemsize:
+                result.scores = result.scores.astype(own.dtype)
+            result.scores[part.first:part.first + part.items] = own
         return None
 
     def _find_cause(self, run: list[Part], failure: Exception, results: list[Result]) -> None:
         """Halves a failed run. A request is blamed only if it fails alone just after made-up items passed."""
-        if self._attempt([self._sample], [Result(np.empty(self._sample.items))]) is not None:
+        if self._attempt([self._sample], [Result(np.zeros(self._sample.items))]) is not None:
             for part in run:
                 results[part.request].error = failure
         elif len(run) > 1:
@@ -140,7 +141,10 @@ class Scorer:
         error = result.error
         if error is None:
             response.MergeFromString(asked.items.SerializeToString())  # Both have `ids` as field 1.
-            write_reals(response, ScoreResponse.SCORES_FIELD_NUMBER, result.scores, "<f4")
+            if result.scores.dtype == np.float32:
+                write_reals(response, ScoreResponse.SCORES_FIELD_NUMBER, result.scores, "<f4")
+            else:
+                write_reals(response, ScoreResponse.DOUBLE_SCORES_FIELD_NUMBER, result.scores, "<f8")
             return
         blamed = isinstance(error, BadRequest)
         code = grpc.StatusCode.INVALID_ARGUMENT if blamed else grpc.StatusCode.INTERNAL
@@ -156,4 +160,4 @@ class Scorer:
 
 def not_scores(output: object) -> BadModel:
     kind = getattr(output, "dtype", type(output).__name__)
-    return BadModel(f"the model returned {kind}, and must return one array of real numbers")
+    return BadModel(f"the model returned {kind}, and must return one array of reals, of up to 64 bits")

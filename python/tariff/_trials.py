@@ -1,40 +1,45 @@
 """Tries a model on made-up requests, to refuse a declaration that is false and to warm the model up."""
 
-from collections.abc import Callable, Sequence
-from functools import partial
+from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 
 from tariff._arrays import Array
+from tariff._audit import SAME_SHAPE, Audit, ItemAudit, ListAudit, Run, largest
 from tariff._errors import BadModel, DeviceLost
 from tariff._layout import Layout, Part
 
 ROUNDS = 3
-# Runs of one shape use the same kernels, so they may differ by only this share of `rounding`.
-SAME_SHAPE = 0.01
+IGNORES_PADDING = "ignores padding: a Mask is true for data, and padding comes last"
 
 
 class Trials:
-    def __init__(self, layout: Layout, run: Callable[[Sequence[Part]], list[Array]], rounding: float) -> None:
+    def __init__(self, layout: Layout, run: Run, rounding: float) -> None:
         self._layout, self._run, self._rounding = layout, run, rounding
         self._rng = np.random.default_rng(0)
         self._longest = max(it.longest for it in layout.features.values())
         # A run of two such parts fits, and no other dimension is likely to have this size.
         self._items = max(1, min(11, layout.batch_items // 2))
 
-    def run_all(self) -> None:
-        self._scores([self.sample()])
+    def run_all(self) -> Audit:
+        """Returns what is to check real requests."""
+        kind = ListAudit if self._layout.listwise else ItemAudit
+        audit = kind(self._layout, self._run, self._rounding, self._scores([self.sample()])[0])
         if any(it.has_length for it in self._layout.features.values()):
             self._scores([self._part(self._items, 0)], " with its shortest lists (see `shortest`)")
         for _ in range(ROUNDS):
             self._try_repeating()
             if self._layout.listwise:
-                self._try_order()
+                audit.check([part := self.sample()], self._scores([part]))
             elif self._items > 1:
                 self._try_other_items()
             if self._layout.shares and self._layout.batch_items > 1:
                 self._try_sharing()
+            elif any(it.pad is not None for it in self._layout.features.values()):
+                self._try_padding()
         self._warm_up()
+        return audit
 
     def sample(self) -> Part:
         return self._part(self._items, self._longest)
@@ -44,21 +49,10 @@ class Trials:
         self._compare(self._scores([part])[0], self._scores([part])[0], self._rounding * SAME_SHAPE,
                       "from one run to the next, as with dropout")
 
-    def _try_order(self) -> None:
-        """Sorted scores stay in place when the items are reversed. So would scores that go by the place, but
-        those differ for copies of one item."""
-        part = self.sample()
-        scores = self._scores([part])[0]
-        ordered = np.sort(scores)
-        if not any(np.array_equal(scores, it) for it in (ordered, ordered[::-1])):
-            return
-        little = self._rounding * np.abs(scores[np.isfinite(scores)]).max(initial=0)
-        places = np.arange(part.items)
-        backwards = self._scores([self._layout.pick(part, places[::-1])])[0]
-        copies = self._scores([self._layout.pick(part, places * 0)])[0]
-        near = partial(np.allclose, rtol=0, atol=little)
-        if near(scores, backwards) and near(copies, copies[0]) and not near(scores, scores[0]):
-            raise BadModel("the model sorts its scores. Return each item's score, in the order of its input")
+    def _try_padding(self) -> None:
+        part = self._part(self._items, max(1, self._longest // 4))
+        self._compare(self._scores([part])[0], self._scores([replace(part, padded=True)])[0], self._rounding,
+                      f"with padding. See that the model {IGNORES_PADDING}")
 
     def _try_other_items(self) -> None:
         part, mixed = self.sample(), self.sample()
@@ -77,8 +71,7 @@ class Trials:
             if len(list(self._layout.runs([long, short]))) > 1:
                 continue
             alone = np.concatenate([self._scores([part])[0] for part in (long, short)])
-            how = ("beside another request. See that the model keeps requests apart, and ignores padding: "
-                   "a Mask is true for data, and padding comes last")
+            how = f"beside another request. See that the model keeps requests apart, and {IGNORES_PADDING}"
             shared = self._scores([long, short])
             self._compare(alone, np.concatenate(shared), self._rounding, how)
             self._compare(alone, np.concatenate(self._scores([short, long])[::-1]), self._rounding, how)
@@ -107,7 +100,7 @@ class Trials:
 
     def _compare(self, expected: Array, scores: Array, rounding: float, how: str) -> None:
         """`scores` should be the front of `expected`."""
-        scale = np.abs(expected[np.isfinite(expected)]).max(initial=0)
+        scale = largest(expected)
         expected = expected[:len(scores)]
         wrong = ~np.isclose(scores, expected, rtol=0, atol=rounding * scale)
         if wrong.any():

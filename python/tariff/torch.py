@@ -61,4 +61,4 @@ class Scorer(_scorer.Scorer):
             output = self._model(**tensors)
             if not isinstance(output, torch.Tensor) or not output.is_floating_point():
                 raise _scorer.not_scores(output)
-            return output.detach().float()
+            return output.detach() if output.dtype == torch.float64 else output.detach().float()

@@ -1,5 +1,8 @@
 """Small ONNX models in the forms that exporters give them. Each has a simple formula."""
 
+import runpy
+from pathlib import Path
+
 import numpy as np
 import onnx
 from onnx import TensorProto as T
@@ -7,6 +10,7 @@ from onnx import helper, numpy_helper
 from onnx.helper import make_node as node
 
 WEIGHTS = np.array([[2], [-1]])
+seal = runpy.run_path(str(Path(__file__).parents[2] / "tools/seal-onnx"))["seal"]
 
 
 def model(nodes, inputs, outputs, **constants):
@@ -129,5 +133,6 @@ def save(saved, path, external=False):
     if external:
         path.with_suffix(".data").unlink(missing_ok=True)
         options = {"location": path.with_suffix(".data").name, "size_threshold": 0}
-        return onnx.save(saved, str(path), save_as_external_data=True, **options)
+        onnx.save(saved, str(path), save_as_external_data=True, **options)
+        return seal(path)
     onnx.save(saved, str(path))

@@ -1,6 +1,5 @@
 """A model's meaning is declared: undeclared models are refused, declared ones exact, and mistakes caught."""
 
-import hashlib
 import os
 import re
 import time
@@ -19,7 +18,6 @@ from onnx_fleet import FIRST, LOADED, declare, dims, models, refusal_of, serve, 
 from onnx_models import T, model, node
 
 ITEMS = 40
-DAY = 86_400
 RANDOM = np.random.default_rng(1)
 TABLE = np.concatenate([np.zeros((2, 4)), RANDOM.normal(size=(998, 4))]).astype(np.float32)
 W = np.float32([[1], [-2], [3], [0.5]])
@@ -340,7 +338,7 @@ def test_a_model_that_adds_noise_is_not_taken_for_listwise(switch):
     assert fleet.rank([7, 8], x=[1, 5]).items == [8, 7]
 
 
-def export(folder, version, data):
+def export(folder, version, data, sealed=True):
     """The files of a model that scores x * 10 * version + version, with only the factor in external data."""
     nodes = [node("MatMul", ["x", "wide"], ["all"]), node("ReduceMax", ["all"], ["own"], axes=[1]),
              node("Add", ["own", "small"], ["y"])]
@@ -348,6 +346,8 @@ def export(folder, version, data):
                   wide=np.full((1, 1000), 10 * version, np.float32), small=np.float32(version))
     folder.mkdir(exist_ok=True)
     onnx.save(built, str(folder / "first.onnx"), save_as_external_data=True, location=data)
+    if sealed:
+        models.seal(folder / "first.onnx")
     (folder / "models.toml").write_text(FIRST)
     return folder
 
@@ -358,33 +358,19 @@ def test_a_copy_that_pauses_mixes_no_versions(shop, tmp_path, order):
     shop.start_with(ONE_SCORER)
     shop.await_ready()
     second = export(tmp_path / "second", 2, "weights")
-    for name in order:
-        (second / name).rename(shop.models / name)
-        # An edit of the manifest makes the host forget nothing.
-        shop.describe(FIRST + f"sample.x = {len(name)}")
-        shop.await_log("Give each version's data a new name")
-        time.sleep(1.5)
-        assert shop.scores([7], x=[1]) == {7: 11}
+    (second / order[0]).rename(shop.models / order[0])
+    # An edit of the manifest loads the files anew.
+    shop.describe(FIRST + "sample.x = 2")
+    shop.await_log("does not have the checksum")
+    time.sleep(1.5)
+    assert shop.scores([7], x=[1]) == {7: 11}
+    (second / order[1]).rename(shop.models / order[1])
+    assert wait_for(lambda: score_or_none(shop) != 11 and score_or_none(shop)) == 22
     third = export(tmp_path / "third", 3, "weights3")
     for name in order:
         name = name.replace("weights", "weights3")
         (third / name).rename(shop.models / name)
     wait_for(lambda: shop.scores([7], x=[1]) == {7: 33})
-
-
-def start_amid_a_copy(shop, tmp_path, copied, pause=60, age=DAY, export=export):
-    """Version 1 is `age` seconds old, and the files of version 2 are written `pause` seconds apart. Returns a
-    function that ends the copy."""
-    export(shop.models, 1, "weights")
-    second = export(tmp_path / "second", 2, "weights")
-    rest, = {"first.onnx", "weights"} - {copied}
-    began = time.time() - pause
-    for name, written in (copied, began), (rest, began + pause):
-        os.utime(shop.models / name, (began - age,) * 2)
-        os.utime(second / name, (written,) * 2)
-    (second / copied).rename(shop.models / copied)
-    shop.start_with(ONE_SCORER)
-    return lambda: (second / rest).rename(shop.models / rest)
 
 
 def score_or_none(shop):
@@ -394,52 +380,44 @@ def score_or_none(shop):
         return None
 
 
-@pytest.mark.parametrize("copied", ["first.onnx", "weights"])
-def test_a_host_that_started_amid_a_copy_drops_the_mix_when_the_copy_ends(shop, tmp_path, copied):
-    end = start_amid_a_copy(shop, tmp_path, copied, pause=10, age=20)
-    shop.await_ready()
-    end()
-    shop.await_log("Give each version's data a new name")
-    assert re.search("Restart the host .*; it gets no work", shop.host_log(0))
-    assert score_or_none(shop) is None
-    third = export(tmp_path / "third", 3, "weights3")
-    for name in "weights3", "first.onnx":
-        (third / name).rename(shop.models / name)
-    wait_for(lambda: score_or_none(shop) == 33)
-
-
-@pytest.mark.parametrize("copied", ["first.onnx", "weights"])
-def test_a_mix_is_not_served_while_its_copy_lasts(shop, tmp_path, copied):
-    end = start_amid_a_copy(shop, tmp_path, copied)
-    shop.await_log("may be of two versions")
-    assert LOADED not in shop.host_log(0) and score_or_none(shop) is None
-    end()
-    assert wait_for(lambda: score_or_none(shop)) == 22
-
-
-def test_a_mix_is_not_served_after_a_long_pause_of_its_copy(shop, tmp_path):
-    end = start_amid_a_copy(shop, tmp_path, "first.onnx", pause=2 * DAY)
-    shop.await_log("`touch` both")
-    end()
-    assert score_or_none(shop) is None
-    for name in "first.onnx", "weights":
-        (shop.models / name).touch()
-    assert wait_for(lambda: score_or_none(shop)) == 22
-
-
-def test_a_checksum_ties_a_graph_to_its_data_whatever_their_times(shop, tmp_path):
-    def with_checksum(folder, version, data):
-        file = str(export(folder, version, data) / "first.onnx")
-        built = onnx.load(file, load_external_data=False)
-        built.graph.initializer[0].external_data.add(
-            key="checksum", value=hashlib.sha1((folder / data).read_bytes()).hexdigest())
-        (folder / "first.onnx").write_bytes(built.SerializeToString())
-        return folder
-
-    end = start_amid_a_copy(shop, tmp_path, "first.onnx", pause=DAY, age=0, export=with_checksum)
+@pytest.mark.parametrize("copied, rest", [("first.onnx", "weights"), ("weights", "first.onnx")])
+def test_a_host_that_starts_amid_a_copy_waits_for_its_end(shop, tmp_path, copied, rest):
+    export(shop.models, 1, "weights")
+    second = export(tmp_path / "second", 2, "weights")
+    (second / copied).rename(shop.models / copied)
+    shop.start_with(ONE_SCORER)
     shop.await_log("does not have the checksum")
-    end()
+    assert LOADED not in shop.host_log(0) and score_or_none(shop) is None
+    # The files' times say nothing.
+    os.utime(second / rest, (0, 0))
+    (second / rest).rename(shop.models / rest)
     assert wait_for(lambda: score_or_none(shop)) == 22
+
+
+def test_no_host_starts_on_external_data_without_a_checksum(shop):
+    export(shop.models, 1, "weights", sealed=False)
+    assert "tools/seal-onnx" in refusal_of(shop, None)
+
+
+def test_a_running_host_takes_external_data_once_its_graph_is_sealed(shop, tmp_path):
+    export(shop.models, 1, "weights")
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    second = export(tmp_path / "second", 2, "weights2", sealed=False)
+    for name in "weights2", "first.onnx":
+        (second / name).rename(shop.models / name)
+    shop.await_log("its earlier model stays")
+    assert shop.scores([7], x=[1]) == {7: 11}
+    models.seal(shop.models / "first.onnx")
+    wait_for(lambda: shop.scores([7], x=[1]) == {7: 22})
+
+
+def test_a_sealed_graph_cannot_be_sealed_to_other_data(tmp_path):
+    first, second = (export(tmp_path / str(version), version, "weights") for version in (1, 2))
+    models.seal(first / "first.onnx")
+    (second / "weights").rename(first / "weights")
+    with pytest.raises(SystemExit, match="sealed to other data"):
+        models.seal(first / "first.onnx")
 
 
 def above_a_million(name):

@@ -31,6 +31,7 @@ class ScriptedServer {
   // What Describe ends with.
   std::atomic<absl::StatusCode> health = absl::StatusCode::kOk;
   std::atomic<int> describe_ms = 0;
+  std::atomic<int> described = 0;
   std::atomic<const char*> scorer = "a";
   std::atomic<bool> listwise = false;
   // It sends the next connection away without beginning any call.
@@ -62,6 +63,7 @@ class ScriptedServer {
 
   Script script_;
   Script describe_ = [this](GrpcCall& call, std::string_view /*message*/) {
+    ++described;
     std::this_thread::sleep_for(milliseconds(describe_ms));
     v1::DescribeResponse description;
     description.add_scorers(scorer.load());
@@ -220,10 +222,10 @@ TEST_F(RemoteLanesTest, ARankerThatComesBackWithAnotherProductGetsNoRequest) {
 
 TEST_F(RemoteLanesTest, AnIdleRankerIsNotCalled) {
   Connect([](GrpcCall& call, std::string_view /*message*/) { call.Finish(absl::UnavailableError("")); });
-  server_->health = absl::StatusCode::kUnavailable;
   Timer idle(loop_, [&](Time) { loop_.Stop(); });
   idle.Set(Now() + milliseconds(400));
   loop_.Run();
+  EXPECT_EQ(server_->described, 0);
   EXPECT_TRUE(Score({1})[0].lost);
 }
 
@@ -242,6 +244,7 @@ TEST_F(RemoteLanesTest, ACallThatTestsAUnitIsAwaitedForAsLongAsItsCallerSaid) {
 TEST_F(RemoteLanesTest, ARankerThatIsBackMayTakeLongerToDescribeItselfThanToScore) {
   Connect(
       [this](GrpcCall& call, std::string_view /*message*/) {
+        call.Write(v1::ScoreResponse());
         call.Finish({server_->health, ""});
       },
       milliseconds(200));
@@ -251,6 +254,7 @@ TEST_F(RemoteLanesTest, ARankerThatIsBackMayTakeLongerToDescribeItselfThanToScor
   server_->describe_ms = 400;
   server_->health = absl::StatusCode::kOk;
   EXPECT_TRUE(BecomesConnected(true));
+  EXPECT_FALSE(Score({2})[0].failed);
 }
 
 // What the stream's ranker does for these requests. Any other gets its own id as its item.
@@ -395,22 +399,38 @@ TEST_F(StreamTest, ALaneLeavesAStreamWhoseRankerSaysGoAwayOnceItHasItsResponse) 
   }
 }
 
-TEST_F(StreamTest, ARankerThatComesBackWithAScorerMadeListwiseGetsNoRequest) {
+TEST_F(RemoteLanesTest, ARankerThatComesBackWithAScorerMadeListwiseGetsNoRequest) {
   ranker_.add_scorers("a");
-  const auto scored = std::make_shared<std::atomic<int>>(0);
-  Connect([this, scored](GrpcCall& call, std::string_view message) {
-    ++*scored;
-    server_->GoAway();
-    Respond(call, message);
-  });
-  EXPECT_FALSE(Score({kSound})[0].failed);
+  for (const bool streams : {false, true}) {
+    SCOPED_TRACE(streams);
+    ranker_.set_streams(streams);
+    const auto scored = std::make_shared<std::atomic<int>>(0);
+    Connect([this, scored, streams](GrpcCall& call, std::string_view message) {
+      ++*scored;
+      server_->GoAway();
+      if (streams) return Respond(call, message);
+      call.Write(v1::ScoreResponse());
+      call.Finish();
+    });
+    EXPECT_FALSE(Score({kSound})[0].failed);
+    server_->listwise = true;
+    EXPECT_TRUE(Score({kSound})[0].failed);
+    EXPECT_TRUE(BecomesConnected(false));
+    EXPECT_EQ(*scored, 1);
+    server_->scorer = "new";
+    EXPECT_TRUE(BecomesConnected(true));
+    EXPECT_FALSE(Score({kSound})[0].failed);
+  }
+}
+
+// A proxy keeps the connection while its ranker restarts.
+TEST_F(StreamTest, NorDoesOneThatComesBackOnTheSameConnection) {
+  ranker_.add_scorers("a");
+  Connect(Respond);
+  EXPECT_TRUE(Score({kEndsTheStream})[0].failed);
   server_->listwise = true;
   EXPECT_TRUE(Score({kSound})[0].failed);
-  EXPECT_TRUE(BecomesConnected(false));
-  EXPECT_EQ(*scored, 1);
-  server_->scorer = "new";
-  EXPECT_TRUE(BecomesConnected(true));
-  EXPECT_FALSE(Score({kSound})[0].failed);
+  EXPECT_THAT(Answer(1), ElementsAre());
 }
 
 TEST_F(StreamTest, ACallThatTheHostWasSlowToSendDoesNotFail) {

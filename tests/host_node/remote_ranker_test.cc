@@ -51,6 +51,19 @@ TEST_F(RemoteRankingTest, GoesOnFromWhatAnotherHostKept) {
   EXPECT_FALSE(listed.Resume(deep_, 1, first.Kept(deep_, 1)).ok());
 }
 
+TEST_F(RemoteRankingTest, DoublesThatWouldTieAsFloatsPickEachStageAndTheAnswer) {
+  ranking_.Open(deep_, 0);
+  ASSERT_TRUE(Take(0, 0, 2, "ids: [10, 11] scores: [1, 1]").ok());
+  ASSERT_TRUE(
+      Take(0, 2, 5, "ids: [12, 13, 14] double_scores: [0.9999999999, 1.0000000001, 1.0000000002]").ok());
+  ranking_.Open(deep_, 1);
+  EXPECT_THAT(Ask(1, 0, 3).items().ids(), ElementsAre(14, 13, 10));
+  EXPECT_FALSE(Take(1, 0, 3, "ids: [14, 13, 10] double_scores: [1, nan, 2]").ok());
+  EXPECT_FALSE(Take(1, 0, 3, "ids: [14, 13, 10] scores: [1, 2, 3] double_scores: [1, 2]").ok());
+  ASSERT_TRUE(Take(1, 0, 3, "ids: [14, 13, 10] double_scores: [1e300, 1e301, 1e302]").ok());
+  EXPECT_THAT(ranking_.Conclude(deep_).items, ElementsAre(10, 13));
+}
+
 TEST_F(RemoteRankingTest, PassesOnWhichScorersWereWarm) {
   ranking_.Open(deep_, 0);
   ASSERT_TRUE(Take(0, 0, 5, "ids: [10] scores: [1]").ok());

@@ -25,4 +25,5 @@ def score(scorer, *requests):
     responses = scorer.score(ScoreCall(requests=requests)).responses
     for request, response in zip(requests, responses, strict=True):
         assert response.error_code or response.ids == request.items.ids
-    return [(it.error_code, it.error) if it.error_code else list(it.scores) for it in responses]
+    return [(it.error_code, it.error) if it.error_code else list(it.scores or it.double_scores)
+            for it in responses]

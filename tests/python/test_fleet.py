@@ -34,6 +34,9 @@ depths.deep = { stages = [{ light = 3000 }, { heavy = 20 }], quality = 2 }
 [products.ads]
 scorers.light = { item_cost_us = 0.1 }
 depths.only = { stages = [{ light = 10 }] }
+[products.recent]
+scorers.light = { item_cost_us = 0.1 }
+depths.only = { stages = [{ light = 10 }] }
 [products.news]
 scorers.light = { item_cost_us = 0.1 }
 depths.only = { stages = [{ light = 10 }] }
@@ -60,6 +63,7 @@ def shop(tmp_path_factory):
         "light": Scorer(light, inputs, listwise=False, batch_items=60_000),
         "heavy": Scorer(lambda x: x - x.mean(), {"x": Floats("rating", "items")}, listwise=True),
         "ads/light": Scorer(lambda price: -price, PRICE, listwise=False),
+        "recent/light": Scorer(lambda at: at, {"at": Floats("at", "items", dtype=float)}, listwise=False),
     }
     folder = tmp_path_factory.mktemp("shop")
     (folder / "policy.toml").write_text(POLICY)
@@ -108,6 +112,11 @@ def test_an_answer_comes_as_arrays(shop):
 def test_a_feature_may_be_any_array_of_numbers(shop, dtype):
     price = np.array([[2, 0], [1, 0], [3, 0]], dtype)[:, 0]
     assert shop.client.rank(**FEW | {"features": {"price": price}}).scores.tolist() == [6, 4, 2]
+
+
+def test_scores_that_would_tie_in_32_bits_rank_by_all_64(shop):
+    answer = shop.client.rank([7, 8, 9], {"at": 1.7e9 + np.array([0, 60, 30])}, product="recent")
+    assert answer.items.tolist() == [8, 9, 7]
 
 
 def test_a_long_list_goes_through_both_stages(shop):

@@ -189,6 +189,14 @@ def test_a_model_may_use_its_outputs_memory_again():
     assert score(scorer, *priced([1., 2., 3., 4.])) == [[1, 2, 3, 4]]
 
 
+def test_scores_keep_their_64_bits_and_wider_ones_are_refused():
+    inputs, times = {"at": Floats("at", "items", dtype=np.float64)}, [1.7e9, 1.7e9 + 60, 1e300]
+    request = asked([1, 2, 3], {"at": Values(doubles=times)})
+    assert score(Scorer(lambda at: at, inputs, listwise=False, batch_items=2), request) == [times]
+    with pytest.raises(BadModel, match="up to 64 bits"):
+        Scorer(lambda at: at.astype(np.longdouble), inputs, listwise=False).prepare()
+
+
 def test_a_listwise_model_gets_each_list_whole_and_alone():
     scorer = Scorer(lambda price: price - price.mean(), PRICE, listwise=True, batch_items=4)
     scorer.prepare()
@@ -262,8 +270,8 @@ def test_a_listwise_model_may_go_by_the_place_but_may_not_sort(sign):
         Scorer(lambda price: np.sort(price - price.mean())[::sign], PRICE, listwise=True).prepare()
 
 
-def prepared(model, inputs=PRICE, **options):
-    scorer = Scorer(model, inputs, listwise=False, **options)
+def prepared(model, inputs=PRICE, listwise=False, **options):
+    scorer = Scorer(model, inputs, listwise=listwise, **options)
     scorer.prepare()
     return scorer
 
@@ -289,6 +297,50 @@ def test_an_effect_that_begins_late_is_found_in_a_sample_and_then_always():
     assert model.sizes.count(1) == FIRST_RUNS + 1
     firsts = [score(scorer, *priced([200., 600.]))[0][0] for _ in range(3 * RUNS_A_SAMPLE)]
     assert set(firsts[RUNS_A_SAMPLE - 1:]) == {INVALID_ARGUMENT}
+
+
+def test_a_listwise_model_that_sorts_only_real_values_fails_each_of_their_requests():
+    scorer = prepared(lambda price: np.sort(np.maximum(price, 1)), listwise=True)
+    for _ in range(2 * FIRST_RUNS):
+        (code, text), tied = score(scorer, *priced([3., 5., 2.], [1., 1.]))
+        assert code == INVALID_ARGUMENT and "sorts its scores" in text and tied == [1, 1]
+
+
+ROWS = {"price": Floats("price", "batch", "items")}
+
+
+def test_a_listwise_model_that_takes_the_items_first_is_refused_by_made_up_or_real_values():
+    with pytest.raises(BadModel, match='only along "batch"'):
+        prepared(lambda price: price - price.mean(0) / 2, ROWS, listwise=True)
+    scorer = prepared(lambda price: price - np.maximum(price - 100, 0).mean(0), ROWS, listwise=True)
+    for _ in range(2 * FIRST_RUNS):
+        (code, text), sound = score(scorer, *priced([200., 600.], [2., 1.]))
+        assert code == INVALID_ARGUMENT and 'only along "batch"' in text and sound == [2, 1]
+
+
+@pytest.mark.parametrize("model, shown", [
+    (lambda price: price - price.mean(1, keepdims=True), True),
+    (lambda price: price - price.mean(), True),
+    (lambda price: price, False),
+    (lambda price: price[:1], False),
+    (lambda price: price - np.maximum(price - 100, 0).mean(), False),
+])
+def test_a_sound_listwise_model_fails_no_request_and_is_checked_only_until_that_shows(model, shown):
+    scorer = prepared(run := counted(model), ROWS, listwise=True)
+    run.sizes.clear()
+    for prices in np.random.default_rng(0).integers(0, 200, (20, 1, 16)).astype(np.float32):
+        assert score(scorer, *priced(prices[0])) == model(prices).tolist()
+    assert (len(run.sizes) == 20) == shown
+
+
+@pytest.mark.parametrize("model, inputs", [
+    (lambda price, seen: price * TABLE[seen].mean(1)[:, None], SEEN),
+    (lambda price, seen, real: price * taste(seen, ~real)[:, None], SEEN | {"real": Mask("seen")}),
+])
+def test_a_listwise_model_must_ignore_its_padding_too(model, inputs):
+    prepared(lambda price, seen, **_: price * seen.sum(1)[:, None], inputs, listwise=True)
+    with pytest.raises(BadModel, match="ignores padding"):
+        prepared(model, inputs, listwise=True)
 
 
 def test_padding_that_only_real_values_show_sends_requests_through_alone():

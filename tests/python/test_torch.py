@@ -70,6 +70,27 @@ def test_a_transformer_that_belies_its_declaration_is_refused(device, dtype, fla
         Scorer(Transformer(flaw).to(dtype), INPUTS, listwise=False, device=device).prepare()
 
 
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_attention_over_the_list_must_take_the_batch_first(device, dtype):
+    def prepare(batch_first):
+        torch.manual_seed(0)
+        layers = nn.Embedding(50, 16), nn.TransformerEncoderLayer(16, 2, 32, batch_first=batch_first)
+        model = nn.Sequential(*layers, nn.Linear(16, 1)).to(dtype)
+        inputs = {"input": Ints("$id", "batch", "items", below=50)}
+        Scorer(model, inputs, listwise=True, device=device).prepare()
+
+    prepare(batch_first=True)
+    with pytest.raises(BadModel, match="batch_first=True"):
+        prepare(batch_first=False)
+
+
+@pytest.mark.parametrize("device", DEVICES)
+def test_scores_keep_their_64_bits(device):
+    scorer = Scorer(lambda x: x.double() + 1.7e9, {"x": Floats("x", "items")}, listwise=False, device=device)
+    assert score(scorer, asked([1, 2], {"x": [0., 60.]})) == [[1.7e9, 1.7e9 + 60]]
+
+
 def test_a_modules_method_runs_in_evaluation_mode():
     """In training mode, this would scale each list by its own mean and variance, and pass every trial."""
     scorer = Scorer(nn.BatchNorm1d(1, eps=1e-12).forward, {"input": Floats("x", "items", 1)}, listwise=True)

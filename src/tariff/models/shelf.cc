@@ -215,10 +215,6 @@ absl::Status Shelf::Update(const std::string& name, Slot& slot) {
     slot.loads = {};
   } else {
     slot.loads.OnFailure(looks_ + rest);
-    // The files that were refused may have shown that those of a kept version were a mix.
-    if (slot.spec.server.empty()) {
-      for (Kept& kept : slot.kept) RestOrWake(name, slot, kept);
-    }
   }
   return loaded;
 }

@@ -1,15 +1,19 @@
 #include "tariff/models/onnx/onnx_file.h"
 
+#include <openssl/evp.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <fstream>
+#include <map>
 #include <vector>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/strings/escaping.h"
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "references.pb.h"
 #include "tariff/disk/files.h"
-#include "tariff/models/onnx/data_names.h"
 #include "tariff/models/onnx/empty_guards.h"
 #include "tariff/models/onnx/onnx_model.h"
 
@@ -20,6 +24,11 @@ namespace fs = std::filesystem;
 
 // A message of Protocol Buffers holds no more.
 constexpr size_t kMostModelBytes = INT32_MAX;
+constexpr size_t kChunkBytes = 1 << 20;
+
+// The files of a graph's external data, by their paths from its folder. Each has the SHA-1 that the graph
+// states for it in hex, or nothing.
+using DataFiles = std::map<fs::path, std::string>;
 
 // NOLINTNEXTLINE(misc-no-recursion): the parser bounds the depth.
 void AddLocations(const references::Graph& graph, DataFiles& files) {
@@ -60,22 +69,24 @@ ClassPlaces ClassesOf(const references::Graph& graph) {
   return classes;
 }
 
-// It ends once its graph and its data may be of two versions.
-class ModelWithData final : public Model {
- public:
-  ModelWithData(std::unique_ptr<Model> model, DataNames names)
-      : model_(std::move(model)), names_(std::move(names)) {}
-
-  const Signature& signature() const override { return model_->signature(); }
-  absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& output, Time due) override {
-    return model_->Run(std::move(inputs), output, due);
-  }
-  bool Remains() override { return !names_.InDoubt(); }
-
- private:
-  const std::unique_ptr<Model> model_;
-  const DataNames names_;
-};
+// Only a checksum ties a graph to one version of its data. Without one, a copy that pauses between the two
+// files leaves a pair that is, byte for byte, a sound model.
+absl::Status CheckDigest(const fs::path& location, const fs::path& copy, const std::string& checksum) {
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> sha(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  if (EVP_DigestInit(sha.get(), EVP_sha1()) != 1)
+    return absl::FailedPreconditionError("OpenSSL has no SHA-1");
+  std::ifstream file(copy, std::ios::binary);
+  std::string chunk(kChunkBytes, '\0');
+  while (file.read(chunk.data(), kChunkBytes).gcount() > 0)
+    EVP_DigestUpdate(sha.get(), chunk.data(), file.gcount());
+  if (!file.eof()) return absl::FailedPreconditionError("cannot read " + copy.string());
+  std::string digest(EVP_MD_get_size(EVP_sha1()), '\0');
+  EVP_DigestFinal(sha.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr);
+  if (absl::EqualsIgnoreCase(absl::BytesToHexString(digest), checksum)) return absl::OkStatus();
+  // The copy may yet end.
+  return absl::UnavailableError(absl::StrCat("its external data ", location.string(),
+                                             " does not have the checksum that its graph states"));
+}
 
 class OnnxFile final : public ModelSource {
  public:
@@ -88,18 +99,10 @@ class OnnxFile final : public ModelSource {
   }
 
   absl::StatusOr<std::unique_ptr<Model>> Load() override {
-    const absl::StatusOr<std::string> stamp = Stamp();
     absl::StatusOr<std::string> bytes = ReadFile(file_, kMostModelBytes);
     if (!bytes.ok()) return bytes.status();
     if (absl::Status read = ReadAndGuard(*bytes); !read.ok()) return read;
-    if (external_.empty()) return LoadOnnxBytes(*bytes, classes_);
-    if (absl::Status together = CheckWrittenTogether(file_, external_); !together.ok()) return together;
-    DataNames names(file_, *bytes);
-    absl::StatusOr<std::unique_ptr<Model>> model = LoadCopy(*bytes, names);
-    if (!model.ok()) return model;
-    // Files that changed meanwhile may have been half written, and are loaded again.
-    if (Stamp() == stamp) names.Remember();
-    return std::make_unique<ModelWithData>(*std::move(model), std::move(names));
+    return external_.empty() ? LoadOnnxBytes(*bytes, classes_) : LoadCopy(*bytes);
   }
 
  private:
@@ -120,6 +123,13 @@ class OnnxFile final : public ModelSource {
     for (const auto& [location, checksum] : external_) {
       if (location.empty() || location.is_absolute() || *location.begin() == "..")
         return absl::InvalidArgumentError("its external data lies outside its folder: " + location.string());
+      if (checksum.empty()) {
+        return absl::FailedPreconditionError(
+            absl::StrCat("its graph states no checksum of its external data ", location.string(),
+                         ", so the two could be of different versions. Run tools/seal-onnx on the file where "
+                         "it is exported, "
+                         "or export it as one file, with external_data=False in PyTorch"));
+      }
     }
     if (AddEmptyGuards(model)) model.SerializeToString(&bytes);
     return absl::OkStatus();
@@ -127,7 +137,7 @@ class OnnxFile final : public ModelSource {
 
   // ONNX Runtime maps external data into memory, so the next version would be written into this one as it
   // serves. A copy that has been deleted cannot change.
-  absl::StatusOr<std::unique_ptr<Model>> LoadCopy(const std::string& bytes, DataNames& names) const {
+  absl::StatusOr<std::unique_ptr<Model>> LoadCopy(const std::string& bytes) const {
     std::error_code error;
     std::string folder = fs::temp_directory_path(error) / "tariff-model-XXXXXX";
     if (error || mkdtemp(folder.data()) == nullptr)
@@ -140,9 +150,7 @@ class OnnxFile final : public ModelSource {
         return absl::FailedPreconditionError(absl::StrCat("cannot copy its external data ", location.string(),
                                                           " to ", folder, ": ", error.message()));
       }
-      absl::Status same = checksum.empty() ? names.Add(location, folder / location)
-                                           : CheckDigest(location, folder / location, checksum);
-      if (!same.ok()) return same;
+      if (absl::Status same = CheckDigest(location, folder / location, checksum); !same.ok()) return same;
     }
     const fs::path copy = folder / file_.filename();
     if (absl::Status written = WriteFile(copy, bytes); !written.ok()) return written;

@@ -57,37 +57,39 @@ class RemoteLanes::Lane {
 
   void Run(Time now, Call call) {
     outcome_.emplace(call_ = std::move(call)).started = now;
-    // A cancelled item runs on in the ranker, unmetered.
-    deadline_ = now + std::max(std::min(call_.limit, kWindow), std::min(call_.stated, kLongestProbe)) +
-                owner_.patience_;
-    excused_ = resent_ = false;
+    resent_ = false;
     was_available_ = owner_.available_;
-    Send();
+    Send(now);
   }
 
  private:
-  // A new connection may lead to another ranker, which could score any product's request with its own models,
-  // or score pieces of a list that its model needs whole.
-  void CheckRanker(Time until) {
+  // A new connection or stream may lead to another ranker, which could score any product's request with its
+  // own models, or score pieces of a list that its model needs whole.
+  void CheckRanker(Time now, bool excuses_a_stall) {
     checked_ = false;
+    const Time until = now + owner_.DescribeTimeout();
     channel_.Call(
         "/tariff.v1.Ranker/Describe", v1::DescribeRequest(), until,
-        [this, until](Time now, const absl::StatusOr<std::string>& description) {
+        [=, this](Time ended, const absl::StatusOr<std::string>& description) {
           // As in OnTimeout, the host's own stall is excused once.
-          if (absl::IsDeadlineExceeded(description.status()) && until == deadline_ && now - until > kStall)
-            return CheckRanker(now + owner_.patience_);
+          if (absl::IsDeadlineExceeded(description.status()) && excuses_a_stall && ended - until > kStall)
+            return CheckRanker(ended, false);
           const absl::Status same =
               description.ok() ? owner_.CheckDescription(*description) : description.status();
           checked_ = same.ok();
           was_available_ = was_available_ && checked_;
-          outcome_->started = std::min(now, deadline_);
-          checked_ ? Send() : End(now, same);
+          outcome_->started = ended;
+          deadline_ = kNever;
+          checked_ ? Send(ended) : End(ended, same);
         });
   }
 
-  void Send() {
-    const bool checks = owner_.streams_ || !owner_.products_.empty();
-    if (checks && !stream_ && !(checked_ && channel_.Usable())) return CheckRanker(deadline_);
+  void Send(Time now) {
+    if (!stream_ && !(checked_ && channel_.Usable())) return CheckRanker(now, true);
+    // A cancelled item runs on in the ranker, unmetered.
+    deadline_ = now + std::max(std::min(call_.limit, kWindow), std::min(call_.stated, kLongestProbe)) +
+                owner_.patience_;
+    excused_ = false;
     // The ranker's lane idles until the call is there.
     loop_.FlushEarly();
     v1::ScoreCall& asked = owner_.asked_;
@@ -99,6 +101,7 @@ class RemoteLanes::Lane {
                            });
     }
     if (!stream_) channel_.Open("/tariff.v1.Ranker/ScoreStream", stream_ = std::make_shared<Pipe>(*this));
+    checked_ = false;
     stream_->Write(asked);
     timeout_.Set(deadline_);
   }
@@ -185,7 +188,7 @@ class RemoteLanes::Lane {
   void End(Time now, const absl::Status& status, v1::ScoreCallResponse* response = nullptr) {
     timeout_.Cancel();
     const bool refused = status == RefusedCall();
-    if (refused && !std::exchange(resent_, true)) return Send();
+    if (refused && !std::exchange(resent_, true)) return Send(now);
     CallOutcome outcome = *std::exchange(outcome_, std::nullopt);
     // The ranker works on while the host stands still, so that time counts too.
     outcome.ended = std::min(now, deadline_);
@@ -218,7 +221,7 @@ class RemoteLanes::Lane {
   bool excused_ = false;
   bool resent_ = false;
   bool was_available_ = false;
-  // The ranker has described itself over the present connection.
+  // The ranker has described itself over the present connection, and no stream has been opened since.
   bool checked_ = false;
   // Its own, since a connection bounds the unfinished messages of all its calls together.
   GrpcChannel channel_;
@@ -261,10 +264,11 @@ absl::Status RemoteLanes::CheckDescription(const std::string& description) {
   return absl::OkStatus();
 }
 
+Duration RemoteLanes::DescribeTimeout() const { return std::max(patience_, kLongestDescribe); }
+
 void RemoteLanes::Probe(Time now) {
   probing_ = true;
-  probes_.Call("/tariff.v1.Ranker/Describe", v1::DescribeRequest(),
-               now + std::max(patience_, kLongestDescribe),
+  probes_.Call("/tariff.v1.Ranker/Describe", v1::DescribeRequest(), now + DescribeTimeout(),
                [this](Time ended, const absl::StatusOr<std::string>& response) {
                  // One that is slow to answer may only be busy.
                  if (!absl::IsDeadlineExceeded(response.status())) {

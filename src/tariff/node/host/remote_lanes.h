@@ -34,6 +34,7 @@ class RemoteLanes final : public RealLanes {
  private:
   class Lane;
 
+  Duration DescribeTimeout() const;
   // Asks whether the ranker is there, and again until it is. That takes no allowance.
   void Probe(Time now);
   // Unavailable if this response to Describe lacks a product that the first had, or makes a scorer listwise.

@@ -195,12 +195,12 @@ Ranked RemoteRanking::Conclude(const Depth& depth) {
     float weight = rank_weights_->empty() ? 1 : 0;
     if (rank < rank_weights_->size()) weight = rank_weights_->Get(rank);
     ranked.items.push_back(response.ids(item.index));
-    ranked.scores.push_back(item.score);
+    ranked.scores.push_back(response.scores(item.index));
     if (!response.payloads().empty()) ranked.payload += response.payloads(item.index);
     judged = judged && !response.qualities().empty();
     qualities += judged ? weight * response.qualities(item.index) : 0;
     weights += weight;
-    scores += item.score;
+    scores += ranked.scores.back();
   }
   if (judged) ranked.quality = qualities / weights;
   ranked.score = scores / static_cast<float>(best.size());
@@ -240,6 +240,9 @@ absl::StatusOr<int> RemoteRanking::Take(int stage, int begin, int end, bool omit
     return absl::Status(static_cast<absl::StatusCode>(response.error_code()), response.error());
   }
   if (response.payload_kept() && payload_state_ == Payload::kUnsent) payload_state_ = Payload::kKept;
+  // Rounding keeps their order but for ties, so the floats still tell which items can be among the best.
+  if (!response.double_scores().empty())
+    response.mutable_scores()->Assign(response.double_scores().begin(), response.double_scores().end());
   const int count = response.ids_size();
   const auto none_or_all = [&](int size) { return size == 0 || size == count; };
   if (count > end - begin || response.scores_size() != count || !none_or_all(response.payloads_size()) ||
@@ -295,7 +298,7 @@ std::vector<RemoteRanking::Item> RemoteRanking::Highest(const StageState& stage,
     const std::span scores(part.response.scores().data(), part.response.scores().size());
     for (int index = 0; index < std::ssize(scores); ++index) {
       if (scores[index] >= bar && part.slot(index) < slots)
-        best.push_back({scores[index], part.slot(index), index, &part});
+        best.push_back({part.score(index), part.slot(index), index, &part});
     }
   }
   std::ranges::sort(best, [](const Item& a, const Item& b) {

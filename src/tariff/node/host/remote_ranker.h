@@ -48,6 +48,9 @@ class RemoteRanking final : public Ranking {
     std::vector<int> slots;
 
     int slot(int index) const { return slots.empty() ? begin + index : slots[index]; }
+    double score(int index) const {
+      return response.double_scores().empty() ? response.scores(index) : response.double_scores(index);
+    }
   };
   struct StageState {
     int scorer = 0;
@@ -55,7 +58,7 @@ class RemoteRanking final : public Ranking {
     std::vector<Part> parts;
   };
   struct Item {
-    float score = 0;
+    double score = 0;
     int slot = 0;
     int index = 0;
     const Part* part = nullptr;

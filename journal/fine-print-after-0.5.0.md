@@ -350,3 +350,26 @@ An absurd outcome is passed over, and so is a repeat of any of the last 50,000. 
 
 At allowance `a`, an overrun of `X` seconds adds `X (1 - a) / a` to that lane's second. Work that ran ahead of the lane's pace adds up to 0.1 for depth, and 0.4 after a burst of baselines.
 The host sizes later calls by the slow one. If that took more than a second's allowance, the lane serves only baselines for up to 10 s.
+
+## Groups of products (scaling)
+
+- A product belongs to the group of the pool that holds it and the fewest other products.
+- A pool that several groups use is divided by the lane time that their products buy.
+- Groups that would get under six of a pool's hosts are merged. A large group is split into shards, with about eight hosts of each of its pools.
+- The planner revises groups every 10 s, and within 3 s for a new pool. Hosts move 1 to 3 s later. So spare hosts follow a surge in one product's depth only after that time, though its baselines use them at once.
+- Without a planner, the groups stay as they are.
+
+In a region without groups, hosts that have the same class and models stay together, about eight to a shard.
+
+## Dimensions (models)
+
+The check of a request's item alone takes a run of one item. It covers a file's first 64 runs, then one in 64, and every run after a failure or while an input may be a history.
+
+## Changing a model (models)
+
+If the new file takes other inputs, the earlier models also stay, for the requests that fit only those. Their answers have a `warning`. One goes when its scorer's
+keys, other than `dims`, change and the new model has passed, or once requests have needed only others for an hour. A scorer keeps up to four versions, and a fifth takes the place of the one that has gone unused for the longest.
+
+## Model servers (models)
+
+- If the server batches calls, one request's bad value can fail others. The hosts of a machine retry those calls one at a time, so only that request gets the error. Other calls wait for up to four such calls at a time, and for under 0.3 s if the host that retries is paused. Each bad request takes four calls of that turn, so a flood of them gets sound requests refused. Do not let a server batch a listwise model's items.

@@ -33,3 +33,20 @@ These were mended. None changes a simulated run that has no staged holdout or ex
 | The live page showed a cap in watts as lanes. | It ignored the status's `power`. | `test_the_live_page_shows_a_cap_on_power*` |
 
 A lone replica that stalls still gives `NO_HOST`. A matcher's heartbeat does not tell hosts that hang from hosts that are absent, so that needs a new field in it.
+
+## A newcomer's pass
+
+A model followed the pages on HTTP services and servers, on real processes with a network namespace for each machine and without systemd. It killed, replaced and removed servers, lost two of three, and restored the only one.
+The five steps for status and the live page were taken against `tariff demo`, in Chromium, and each gave what was wanted.
+
+| the page said | what happened |
+| --- | --- |
+| Make a fleet for several machines from a new folder. | The host refused, since its own default folder had joined the first fleet. |
+| This JSON request works with any kind of host. | The page's own fleet rejects it. |
+| A silent service gives `RANKER_FAILED` or `NO_TIME`. | A lone one gives `NO_HOST`. |
+| Stop a server, and retire its matcher. | For some seconds, `retire` says that it still runs. |
+| After restoring the only voter's folder, repeat later changes. | Hosts also serve nothing until `tariff policy restore`. |
+| Every change takes `--wait`. | `policy restore` does not. |
+| The demo's gRPC port is 7447. | It has been 7449 since the demo got another coordinator. |
+
+The pages now say so. `tariff machines list` also shows a server twice once it has been replaced and then revoked.

@@ -16,4 +16,4 @@ its fix and its test.
 | the lab | [the simulator](simulator.md), [the checker](checker.md), [the check from outside](outside-check.md), [a check of the faster request path](check-of-the-request-path.md), [a check of leases, caps and staging](check-of-leases.md), [a check of callers, outcomes and clocks](check-of-callers.md), [a check of servers](check-of-servers.md), [a check after the last fixes](check-of-the-record.md), [a check of majorities and routers](check-of-routers.md), [a review of the tests](review-of-tests.md), [of the replaced ones](review-of-replaced-tests.md), [the tests that went](tests-that-went.md), [real networks](real-network.md), [a busy machine](measuring-on-a-busy-machine.md), [stand-ins](stand-ins.md), [rivals](rival-allocators.md), [savings in hosts](savings-in-hosts.md), [the results of 0.1.0](results-of-0.1.0.md), [what if](what-if.md), [products, handoffs and caches](platform-lab.md), [what is unchecked](unchecked-since-0.5.0.md) |
 | watching | [true reports](true-reports.md), [the headline](a-headline-that-hides-nothing.md), [seeing why, and usage](seeing-why.md) |
 | building | [packaging and CI](packaging.md), [a fleet in one command](one-command.md), [Kubernetes](kubernetes.md) |
-| the manual | [a first reading](first-reading.md), [a shorter manual](a-shorter-manual.md); from earlier manuals: [figures](earlier-figures.md), [figures from before 0.5.0](figures-before-0.5.0.md), [thresholds](thresholds.md), [details of the lab](lab-details.md), [fine print](fine-print.md), [more of it](fine-print-after-0.5.0.md) |
+| the manual | [a first reading](first-reading.md), [a shorter manual](a-shorter-manual.md); from earlier manuals: [figures](earlier-figures.md), [figures from before 0.5.0](figures-before-0.5.0.md) and [after it](figures-after-0.5.0.md), [thresholds](thresholds.md), [details of the lab](lab-details.md), [fine print](fine-print.md), [more of it](fine-print-after-0.5.0.md) |

@@ -30,3 +30,8 @@ To reach Tariff's worth on the first seed, nginx needed six replicas, and seven 
 - With nginx's default `max_fails`, timeouts benched sound replicas, and its best limits gave 0.965. The comparison sets it to 0.
 
 No router or server of either side was killed.
+
+## Again, on an overloaded machine
+
+At cf1c30d6, with a load of 76 to 99 on 32 cores, Tariff got 1.180, 1.171 and 1.132, against nginx's 1.167, 1.153 and 1.155. Its third run had 61 answers late and 423 failed.
+[The results](../docs/results.md#against-nginx) have the table. The old code was not run beside it, so this does not tell the load's effect from the code's.

@@ -122,5 +122,5 @@ We tried nine changes, on failing seeds only. Each figure is one run, so a small
 
 The first two changes and the last row are worth finishing. Even so, they would pass only about four of the 29.
 
-At 4a57a536, which has none of them, 40 of 861000..861299 fail. We did not trace those, or [the latest ones](../docs/results.md#random-faults).
+At 4a57a536, which has none of them, 40 of 861000..861299 fail. We did not trace those, or [the latest ones](figures-after-0.5.0.md#random-faults).
 Ten are of `short_deadline`, nine of `two_wide_regions` and six of `many_cells`. Only 861019 still refuses without excuse at the end.

@@ -1,29 +1,29 @@
-// Once a change is acknowledged, no majority releases a version without it, though the store goes back, any
-// coordinator restarts, and one folder comes back empty (docs/protocol.md, "Catching up").
+// Once a change is acknowledged, no majority votes without it while any folder has it, though the store goes
+// back, and coordinators restart with old or empty folders (docs/protocol.md, "Catching up").
 // The model follows one change. A coordinator takes it from the store or from a colleague that it hears.
 #include "rules.inc"
 
 #define A_RELEASE_NEEDS_A_MAJORITY 1
 #define ONLY_A_SAVE_COUNTS 2
-#define A_BLANK_COORDINATOR_HAS_NO_VOTE 3
-#define A_BLANK_COORDINATOR_SAVES_NOTHING 4
-#define IT_HEARS_EVERY_MEMBER_FIRST 5
+#define A_RESTARTED_COORDINATOR_HAS_NO_VOTE 3
+#define IT_HEARS_EVERY_MEMBER_FIRST 4
+#define ONLY_A_COMPLETE_STORE_VOUCHES 5
+#define ALL_MEMBERS_FIND_A_STORE_COMPLETE 6
 
-#define EMPTY 0
-#define WITHOUT 1
-#define WITH 2
 #define MAJORITY (keeps(A_RELEASE_NEEDS_A_MAJORITY) -> 2 : 1)
-#define has(c) (keeps(ONLY_A_SAVE_COUNTS) -> folder[c] == WITH : holds[c])
-#define lacks(c) (!holds[c] && (!blank[c] || !keeps(A_BLANK_COORDINATOR_HAS_NO_VOTE)))
+#define has(c) (keeps(ONLY_A_SAVE_COUNTS) -> saved[c] : holds[c])
+#define lacks(c) (!holds[c] && (trusted[c] || !keeps(A_RESTARTED_COORDINATOR_HAS_NO_VOTE)))
+#define NEXT(c) ((c + 1) % 3)
+#define LAST(c) ((c + 2) % 3)
 
-byte folder[3] = WITHOUT;
-bool holds[3], blank[3];
+bool saved[3], holds[3];
+bool trusted[3] = true;
 // The set of members that each has heard since its start.
 byte heard[3];
-bool stored = true, acknowledged, emptied;
+bool stored = true, complete = true, acknowledged;
 
 inline restart(c) {
-  holds[c] = folder[c] == WITH; blank[c] = folder[c] == EMPTY; heard[c] = 1 << c
+  holds[c] = saved[c]; trusted[c] = false; heard[c] = 1 << c
 }
 
 inline hear(c, d) {
@@ -32,13 +32,18 @@ inline hear(c, d) {
 
 proctype coordinator(byte c) {
   do
-  :: d_step { stored -> holds[c] = true }
-  :: d_step { hear(c, (c + 1) % 3) }
-  :: d_step { hear(c, (c + 2) % 3) }
-  :: d_step { !blank[c] || !keeps(A_BLANK_COORDINATOR_SAVES_NOTHING) -> folder[c] = (holds[c] -> WITH : WITHOUT) }
-  :: d_step { heard[c] == 7 || heard[c] != 1 << c && !keeps(IT_HEARS_EVERY_MEMBER_FIRST) -> blank[c] = false }
+  :: d_step {
+       holds[c] = holds[c] || stored;
+       trusted[c] = trusted[c] || complete || !keeps(ONLY_A_COMPLETE_STORE_VOUCHES)
+     }
+  :: d_step { hear(c, NEXT(c)) }
+  :: d_step { hear(c, LAST(c)) }
+  :: d_step { trusted[c] -> saved[c] = holds[c] }
+  :: d_step { heard[c] == 7 || heard[c] != 1 << c && !keeps(IT_HEARS_EVERY_MEMBER_FIRST) -> trusted[c] = true }
+  :: d_step { holds[c] -> stored = true }
+  :: d_step { stored || !holds[c] && !holds[NEXT(c)] && (!holds[LAST(c)] || !keeps(ALL_MEMBERS_FIND_A_STORE_COMPLETE)) -> complete = true }
   :: d_step { restart(c) }
-  :: d_step { !emptied -> emptied = true; folder[c] = EMPTY; restart(c) }
+  :: d_step { !acknowledged || saved[NEXT(c)] || saved[LAST(c)] -> saved[c] = false; restart(c) }
   od
 }
 
@@ -46,7 +51,7 @@ init {
   atomic { read_weakened(); run coordinator(0); run coordinator(1); run coordinator(2) }
   do
   :: d_step { has(0) + has(1) + has(2) >= MAJORITY -> acknowledged = true }
-  :: d_step { stored = false }
+  :: d_step { stored = false; complete = false }
   :: d_step { acknowledged -> assert(lacks(0) + lacks(1) + lacks(2) < 2) }
   od
 }

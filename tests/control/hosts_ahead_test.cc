@@ -358,7 +358,7 @@ TEST_P(HostsAheadOfTheStore, AreNamedAndNoChangeIsInForceUntilTheyHaveIt) {
     std::ranges::copy(All(kind), back_inserter(restarted));
   for (const NodeId node : restarted) engine().Kill(node);
   RewindFolders(restarted, old_disk);
-  store().Rewind(old_disk);
+  GetParam() == kNone ? store().Rewind(old_disk) : store().RewindWithMemory(old_disk);
   if (GetParam() == kThoseAndAMatcher) std::erase(restarted, All(Kind::kMatcher)[1]);
   if (GetParam() != kNone)
     std::erase_if(restarted,

@@ -42,7 +42,8 @@ TEST_F(LostStore, IsRefilledByAMajorityWhileOneCoordinatorIsDead) {
   EXPECT_NE(SetBudget(0.6), 0);
 }
 
-// One coordinator is away while the store and the others return from an older disk.
+// One coordinator is away while the store and the others return from an older disk. The store's memory goes
+// back too, or they would wait for that one (old_folders_test.cc).
 class ForkedStore : public SmallFleet {
  protected:
   uint64_t Change(double share) {
@@ -73,7 +74,7 @@ class ForkedStore : public SmallFleet {
     }
     for (const NodeId node : restarted) engine().Kill(node);
     RewindFolders(restarted, old_disk);
-    store().Rewind(old_disk);
+    store().RewindWithMemory(old_disk);
     Restart(restarted);
     RunFor(2s);
   }
@@ -480,7 +481,7 @@ class TwinVersion : public ForkedStore {
     RunFor(200ms);
     lost_ = dynamic_cast<const MeshRole&>(*run_.fleet().role(away[0])).version();
     RewindFolders(others, old_disk);
-    store().Rewind(old_disk);
+    store().RewindWithMemory(old_disk);
     Restart(others);
     RunFor(6s);
     const auto count_to = [&](uint64_t number) {

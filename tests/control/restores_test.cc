@@ -257,7 +257,7 @@ TEST_P(BlindRestore, GivesUpNoChangeThatAnOlderDiskTookWhileAllClocksWereSetBack
   };
   error_ms = -3'600'000;
   RewindFolders({coordinators_.begin(), coordinators_.end() - GetParam()}, old_disk);
-  store().Rewind(old_disk);
+  witnesses.empty() ? store().Rewind(old_disk) : store().RewindWithMemory(old_disk);
   restart(AllNodes());
   RunFor(4s);
   const Version cut{SetBudget(0.5)};

@@ -4,6 +4,7 @@
 #include "absl/strings/str_cat.h"
 #include "failures/trial.h"
 #include "fennel/catalog.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff::lab {
 namespace {
@@ -55,6 +56,11 @@ TEST(Learning, AModelSurvivesARestartOfEverythingAndARegionsLoss) {
   const auto model = static_cast<uint64_t>(ModelAt(trial, 0, kWest));
   EXPECT_GT(model, 0);
   Freeze(trial, model);
+  // Nobody can tell that the store has not gone back, so the operator has it go on without the lost region.
+  sim::StoreCluster& store = trial.run().fleet().store();
+  wire::State recovered = RestoredState(store.newest()->state(), Version{uint64_t{1} << 40});
+  recovered.mutable_lineage()->set_recovery(true);
+  store.Restore(Snapshot::Make(recovered).value());
   trial.run().RunUntil(17s);
   EXPECT_EQ(ModelAt(trial, 0, kWest), model);
   EXPECT_EQ(trial.Status().learning().blind_source(), wire::LearningStatus::LEARNED);

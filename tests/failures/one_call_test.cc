@@ -180,10 +180,13 @@ TEST(KnownBugOfOneCall, ASlowdownOfAllReplicasRefusesOverOneInTenThousand) {
 }
 
 TEST(KnownBugOfOneCall, OverlappingFaultsRefuseOverOneInAThousand) {
-  CountedTrial trial(Faulty(7), Calls::kOne);
-  trial.FinishAndCheck({"refused_by_worst_fault"});
-  EXPECT_EQ(trial.Unanswered(18s), 0);
-  KNOWN_TO_FAIL(EXPECT_LT(trial.Unanswered(), std::ssize(trial.records()) / 1000));
+  const double refused = FirstAbove(0.001, Faulty(7), 10, [](const Scenario& scenario) {
+    CountedTrial trial(scenario, Calls::kOne);
+    trial.FinishAndCheck({"refused_by_worst_fault"});
+    EXPECT_EQ(trial.Unanswered(18s), 0);
+    return static_cast<double>(trial.Unanswered()) / static_cast<double>(trial.records().size());
+  });
+  KNOWN_TO_FAIL(EXPECT_LT(refused, 0.001));
 }
 
 // Every fault is undone by 15 s.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "tariff/policy/succession.h"
+
 namespace tariff::lab::sim {
 namespace {
 
@@ -23,7 +25,25 @@ class StoreCluster::Client final : public Store {
   Client(StoreCluster& cluster, Machine& machine) : cluster_(cluster), machine_(machine) {}
 
   void Read(Callback<absl::StatusOr<SnapshotPtr>> done) override {
-    Call<absl::StatusOr<SnapshotPtr>>([&cluster = cluster_] { return cluster.newest(); }, std::move(done));
+    const auto found = std::make_shared<Generation>();
+    const auto read = [&cluster = cluster_, found] {
+      *found = {cluster.generation_.id, cluster.generation_.complete || cluster.ordered_};
+      return cluster.newest();
+    };
+    Call<absl::StatusOr<SnapshotPtr>>(read, [this, found, done = std::move(done)](Time now, auto newest) {
+      if (newest.ok()) generation_ = *found;
+      done(now, std::move(newest));
+    });
+  }
+
+  Generation generation() const override { return generation_; }
+
+  void MarkComplete(uint64_t generation) override {
+    const auto mark = [&present = cluster_.generation_, generation] {
+      present.complete = present.complete || present.id == generation;
+      return absl::OkStatus();
+    };
+    Call<absl::Status>(mark, [](Time, const absl::Status&) {});
   }
 
   void Swap(VersionId expected, SnapshotPtr next, Callback<absl::Status> done) override {
@@ -110,6 +130,7 @@ class StoreCluster::Client final : public Store {
 
   StoreCluster& cluster_;
   Machine& machine_;
+  Generation generation_;
 };
 
 StoreCluster::StoreCluster(Engine& engine, std::vector<MachineId> members)
@@ -128,15 +149,31 @@ void StoreCluster::LoseDisk(MachineId member) {
   *std::ranges::find(members_, member, &Member::id) = {.id = member, .votes = false};
 }
 
+void StoreCluster::Restore(SnapshotPtr restored) {
+  ordered_ = IsBareRestore(restored->state());
+  versions_.push_back(std::move(restored));
+}
+
 std::optional<MachineId> StoreCluster::leader() const {
   return Quorum(leader_) ? std::optional(leader_) : std::nullopt;
 }
 
 void StoreCluster::Tick() {
+  Seat();
   Readmit();
   Elect();
   Notify();
   self_.After(kTick, [this](Time) { Tick(); });
+}
+
+void StoreCluster::Seat() {
+  const auto keeps_seat = [this](const Member& member) {
+    const Machine& machine = engine_.machine(member.id);
+    return machine.alive() && (!seated_ || machine.life() == member.life);
+  };
+  const bool majority = 2 * std::ranges::count_if(members_, keeps_seat) > std::ssize(members_);
+  if (std::exchange(seated_, majority) && !majority) BeginGeneration();
+  for (Member& member : members_) member.life = engine_.machine(member.id).life();
 }
 
 void StoreCluster::Elect() {
@@ -221,6 +258,7 @@ std::optional<Duration> StoreCluster::Route(MachineId client) const {
 absl::Status StoreCluster::Commit(const Write& write) {
   if (write.expected != IdOf(newest())) return absl::AbortedError("another version came first");
   versions_.push_back(write.next);
+  if (std::exchange(ordered_, false)) generation_.complete = true;
   Notify();
   return absl::OkStatus();
 }

@@ -27,12 +27,18 @@ class StoreCluster {
   // The member comes back with an old or empty disk, and has no vote until it has caught up.
   void LoseDisk(MachineId member);
   // While the members are down: they will return with this as their newest version.
-  void Restore(SnapshotPtr restored) { versions_.push_back(std::move(restored)); }
+  void Restore(SnapshotPtr restored);
   void RestoreModels(std::string_view product, std::map<uint64_t, std::string> models) {
     models_[std::string(product)] = std::move(models);
   }
   // All return with only the first `kept` versions, and no models.
   void Rewind(size_t kept) {
+    RewindWithMemory(kept);
+    ordered_ = false;
+    BeginGeneration();
+  }
+  // Likewise, but from a snapshot of their memory too, so that the store itself shows no sign of it.
+  void RewindWithMemory(size_t kept) {
     versions_.resize(kept);
     models_.clear();
     in_doubt_.clear();
@@ -49,6 +55,8 @@ class StoreCluster {
     MachineId id = 0;
     bool votes = true;
     Instant catching_up_since = kEndOfTime;
+    // Of the process that has its seat in this generation.
+    uint32_t life = 0;
   };
   struct Write {
     VersionId expected;
@@ -63,6 +71,8 @@ class StoreCluster {
   };
 
   void Tick();
+  void Seat();
+  void BeginGeneration() { generation_ = {.id = generation_.id + 1, .complete = false}; }
   void Elect();
   void Readmit();
   void Notify();
@@ -78,6 +88,11 @@ class StoreCluster {
   const Engine& engine_;
   Machine& self_;
   std::vector<Member> members_;
+  Store::Generation generation_{.id = 1};
+  // A majority has had seats ever since that began.
+  bool seated_ = false;
+  // It holds a restore that nobody has taken up, which is complete by the operator's order.
+  bool ordered_ = false;
   MachineId leader_;
   Instant election_at_ = kEndOfTime;
   std::vector<Write> in_doubt_;  // taken by a leader that had lost its majority

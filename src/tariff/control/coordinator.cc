@@ -33,10 +33,14 @@ MeshCoordinator::MeshCoordinator(CoordinatorConfig config, Network& network, Sto
           {[this](Time now, uint64_t identity) { return quorum_.CheckShared(now, identity); },
            [this](Time now, const SnapshotPtr& first) { TakeUpSaved(now, first); },
            [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); },
+           [this](Time now) {
+             quorum_.OnCompleteStore(now);
+             Save();
+           },
            [this] { return quorum_.released(); }, [this](Time now) { return TimeOfDay(now).latest_ms(); }}),
       quorum_(*this, network),
       learning_(*this, store, config_.name, config_.learning),
-      desk_(network, store, store_, quorum_, learning_, reports_),
+      desk_(config_, network, store, store_, quorum_, learning_, reports_),
       ahead_(store_),
       refill_(config_, *this, store_, quorum_, reports_),
       tenure_(*this, store_, quorum_),
@@ -152,7 +156,8 @@ void MeshCoordinator::OnReadRequest(Time now, LinkId link, const wire::ReadReque
   // A node that has restarted may have had either history, so neither is sure to be as new.
   if (refill_.AwaitsChoice()) return;
   store_.Read(now, [this, link, request](Time at, const absl::StatusOr<SnapshotPtr>& read) {
-    if (read.ok() && *read && !store_.Behind()) quorum_.Answer(at, link, request, **read);
+    if (read.ok() && *read && !store_.Behind() && store_.complete())
+      quorum_.Answer(at, link, request, **read);
   });
   // The store may be down, and is slow to say so.
   if (!IsOutsideHistory()) quorum_.Poll(now, link, request);
@@ -167,7 +172,7 @@ void MeshCoordinator::OnVersion(Time now) {
   if (std::exchange(change_version_, change) != change) changed_at_ = now;
   // The folder may be that of a former fleet.
   if (in_folder_ && in_folder_->state().fleet() != self().fleet() && !config_.load(self().fleet()))
-    quorum_.Start(started_at_, /*blank=*/true);
+    quorum_.Start(started_at_, Quorum::Folder::kEmpty);
   if (in_folder_ && in_folder_->state().fleet() == self().fleet())
     quorum_.NoteFolder(in_folder_->version(), /*adopted=*/IdOf(in_folder_) == IdOf(snapshot()));
   in_folder_ = nullptr;
@@ -205,6 +210,9 @@ void MeshCoordinator::DoRound(Time now) {
   quorum_.SetReadStore(store_.VouchesForKnown());
   quorum_.OnTick(now);
   AssureStore();
+  if (const Time since = store_.DoubtedSince();
+      since != kNever && !store_.Behind() && quorum_.HasAllThatMembersHold(now, since))
+    store_.CheckComplete(now);
   // One that has restarted among too few colleagues has released nothing.
   if (const SnapshotPtr& in_force = quorum_.released() ? quorum_.released() : snapshot())
     overdue_caps_.Update(now, TimeOfDay(now), *in_force, reports_, demand_);

@@ -106,6 +106,7 @@ void MeshCoordinator::Restore(Time now, LinkId link, const std::string& author,
   }
   const Version restored{next->version()};
   store_.Replace(now, *std::move(next), [=](Time, const absl::Status& stored) {
+    if (stored.ok() && !store_.complete()) store_.MarkComplete();
     if (stored.ok()) return acknowledge(restored);
     fail(absl::UnavailableError(absl::StrCat("the store did not confirm the restore: ", stored.message())));
   });

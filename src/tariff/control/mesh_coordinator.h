@@ -37,7 +37,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     Restart(now);
     in_folder_ = config_.load(std::nullopt);
     KeepLinks(now, config_.peers);
-    quorum_.Start(now, /*blank=*/!in_folder_ && !config_.KnowsFleetIsNew());
+    using enum Quorum::Folder;
+    quorum_.Start(now, config_.KnowsFleetIsNew() ? kTrusted : in_folder_ ? kMayBeOld : kEmpty);
     // With a vote it would help to store a version that it cannot save, and reads would wait for that.
     if (in_folder_ && config_.folder_fails) quorum_.OnSaveFailed(now);
     store_.Start(now);
@@ -134,7 +135,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     if (!peer.Is(wire::Hello::COORDINATOR)) return;
     *beat.mutable_tip() = tip();
     beat.set_store(store_.Identity(now));
-    quorum_.FillBeat(IdOf(in_folder_).number, beat);
+    quorum_.FillBeat(peer, IdOf(in_folder_).number, beat);
   }
   Time NextTick() const override { return std::min(NextRound(), leasing_.NextWake()); }
   void OnTick(Time now) override {
@@ -207,7 +208,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   bool AnswersReads(Time now) const {
     const bool releases = quorum_.released() == snapshot() || quorum_.CanRelease(now) ||
                           (quorum_.IsStuckAtReleased(now) && !IsOutsideHistory());
-    return releases && (store_.Reachable(now) || (quorum_.CanPoll(now) && !IsOutsideHistory()));
+    return releases &&
+           ((store_.Reachable(now) && store_.complete()) || (quorum_.CanPoll(now) && !IsOutsideHistory()));
   }
   bool ChangeUnderWay(Time now) const { return desk_.changing() || colleagues_.AreChanging(now); }
   // What a drain leaves of a divided budget is idle until the next plan.

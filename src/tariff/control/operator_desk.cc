@@ -37,7 +37,7 @@ wire::Model ParseModel(const std::string& bytes) {
 
 }  // namespace
 
-absl::StatusOr<SnapshotPtr> OperatorDesk::Stored(const absl::StatusOr<SnapshotPtr>& read) const {
+absl::StatusOr<SnapshotPtr> OperatorDesk::Stored(Time now, const absl::StatusOr<SnapshotPtr>& read) const {
   if (!read.ok()) return Unavailable(read.status());
   if (link_.BareRestore())
     return absl::UnavailableError(
@@ -45,7 +45,15 @@ absl::StatusOr<SnapshotPtr> OperatorDesk::Stored(const absl::StatusOr<SnapshotPt
         "up");
   if (link_.Behind() && link_.known()) return StoreIsBehind();
   if (!*read) return absl::UnavailableError("the store is empty: start a coordinator with a first policy");
+  if (absl::Status sure = CheckSure(now); !sure.ok()) return sure;
   return read;
+}
+
+// A majority that has caught up would have shown a change that the store lacks.
+absl::Status OperatorDesk::CheckSure(Time now) const {
+  if (link_.complete() || quorum_.CanPoll(now)) return absl::OkStatus();
+  return absl::UnavailableError("too few coordinators can confirm that the store has not gone back: " +
+                                quorum_.Shortfall(now));
 }
 
 void OperatorDesk::OnRequest(Time now, LinkId caller, const Credential& author,
@@ -71,6 +79,7 @@ void OperatorDesk::OnRequest(Time now, LinkId caller, const Credential& author,
     return fail(absl::UnimplementedError("the coordinator does not know this kind of request"));
   }
   if (!request.has_read() && link_.Behind() && link_.known()) return fail(StoreIsBehind());
+  if (absl::Status sure = CheckSure(now); !request.has_read() && !sure.ok()) return fail(sure);
   ++queries_;
   const auto done = [this, caller, tag, time](Answer answer) {
     --queries_;
@@ -116,7 +125,7 @@ void OperatorDesk::Respond(LinkId caller, uint64_t tag, wire::AdminResponse resp
 void OperatorDesk::Read(Time now, bool with_arriving, std::function<void(Answer)> done) {
   link_.Read(now,
              [this, with_arriving, done = std::move(done)](Time at, const absl::StatusOr<SnapshotPtr>& read) {
-               const absl::StatusOr<SnapshotPtr> stored = Stored(read);
+               const absl::StatusOr<SnapshotPtr> stored = Stored(at, read);
                if (!stored.ok()) return done(stored.status());
                wire::AdminResponse response;
                *response.mutable_state() = (*stored)->state();
@@ -178,6 +187,9 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
   if (proposal.ok() && proposal->policy) {
     if (absl::Status may = MayChange(change.author, change.request, current->policy()); !may.ok())
       proposal = may;
+  }
+  if (proposal.ok() && proposal->policy && config_.check_policy) {
+    if (absl::Status fits = config_.check_policy(*proposal->policy); !fits.ok()) proposal = fits;
   }
   if (proposal.ok() && proposal->policy && now >= change.prompt_until) {
     if (absl::Status based = CheckBase(current->state(), change.request, /*prompt=*/false); !based.ok())
@@ -261,7 +273,7 @@ void OperatorDesk::Write(Time now, wire::State next, const absl::StatusOr<wire::
 
 void OperatorDesk::ReadAndAttempt(Time now) {
   link_.Read(now, [this](Time at, const absl::StatusOr<SnapshotPtr>& read) {
-    const absl::StatusOr<SnapshotPtr> stored = Stored(read);
+    const absl::StatusOr<SnapshotPtr> stored = Stored(at, read);
     if (!stored.ok()) return Finish(at, stored.status());
     Attempt(at, *stored, true);
   });

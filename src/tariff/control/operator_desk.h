@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "tariff/control/change_turns.h"
+#include "tariff/control/coordinator.h"
 #include "tariff/control/learning_desk.h"
 #include "tariff/control/quorum.h"
 #include "tariff/control/report_book.h"
@@ -20,9 +21,10 @@ namespace tariff {
 // and acknowledged only once stored and released.
 class OperatorDesk {
  public:
-  OperatorDesk(Network& network, Store& store, StoreLink& link, Quorum& quorum, const LearningDesk& learning,
-               const ReportBook& reports)
-      : network_(network),
+  OperatorDesk(const CoordinatorConfig& config, Network& network, Store& store, StoreLink& link,
+               Quorum& quorum, const LearningDesk& learning, const ReportBook& reports)
+      : config_(config),
+        network_(network),
         store_(store),
         link_(link),
         quorum_(quorum),
@@ -61,7 +63,8 @@ class OperatorDesk {
   };
   using Answer = absl::StatusOr<wire::AdminResponse>;
 
-  absl::StatusOr<SnapshotPtr> Stored(const absl::StatusOr<SnapshotPtr>& read) const;
+  absl::StatusOr<SnapshotPtr> Stored(Time now, const absl::StatusOr<SnapshotPtr>& read) const;
+  absl::Status CheckSure(Time now) const;
   void Read(Time now, bool with_arriving, std::function<void(Answer)> done);
   void Models(const std::string& product, Store::Callback<Answer> done);
   void History(const wire::AdminRequest::History& request, std::function<void(Answer)> done);
@@ -78,6 +81,7 @@ class OperatorDesk {
   // `settled` means that no other copy of the request can be stored any more.
   void Finish(Time now, const absl::StatusOr<wire::ChangeResult>& result, bool settled = false);
 
+  const CoordinatorConfig& config_;
   Network& network_;
   Store& store_;
   StoreLink& link_;

@@ -17,6 +17,11 @@ constexpr Duration kAskAgain = FromMillis(250);
 // A version that is dropped is only skipped.
 constexpr size_t kMostUnreleased = 16;
 
+// Whether the sender has yet to take up what its folder holds.
+bool IsUnopened(const wire::Beat& word) {
+  return word.version() < std::max(word.saved_version(), word.stuck_version());
+}
+
 }  // namespace
 
 Members::Beats Quorum::Words(Time now) const {
@@ -48,8 +53,23 @@ bool Quorum::HearsMajority(Time now) const {
 }
 
 bool Quorum::CanRelease(Time now) const {
-  return Count(Words(now), Votes(), [](const wire::Beat& word) { return word.has_saved_version(); }) >=
-         members_.Majority();
+  const auto votes = [&](const wire::Beat& word) {
+    return word.has_saved_version() && !(mesh_.snapshot() && IsUnopened(word));
+  };
+  return Count(Words(now), Votes(), votes) >= members_.Majority();
+}
+
+bool Quorum::CanRestore(Time now) const {
+  const auto can_save = [](const wire::Beat& word) {
+    return word.has_saved_version() || word.doubts_folder();
+  };
+  return Count(Words(now), Votes() || DoubtsFolder(), can_save) >= members_.Majority();
+}
+
+bool Quorum::HasAllThatMembersHold(Time now, Time since) const {
+  const Members::Beats words = Words(now);
+  return mesh_.snapshot() && HoldsNewest(now, since, mesh_.version(), *mesh_.snapshot()) == Assent::kAll &&
+         HoldsOfAll([&](const std::string& member) { return words.contains(member); });
 }
 
 bool Quorum::CanPoll(Time now) const {
@@ -62,9 +82,10 @@ bool Quorum::AllAreBlank(Time now) const {
   const std::optional<Members::Names> listed = members_.Listed();
   const auto is_heard = [&](const auto& one) { return one.first == name() || words.contains(one.first); };
   const auto has_folder = [](const auto& word) {
-    return word.second->has_saved_version() || word.second->stuck_version() != 0 || word.second->vouches();
+    return word.second->has_saved_version() || word.second->stuck_version() != 0 || word.second->vouches() ||
+           word.second->doubts_folder();
   };
-  return blank_ && listed && std::ranges::all_of(*listed, is_heard) &&
+  return folder_ == Folder::kEmpty && listed && std::ranges::all_of(*listed, is_heard) &&
          std::ranges::none_of(words, has_folder);
 }
 
@@ -86,12 +107,14 @@ Version Quorum::LastVote() const {
 std::string Quorum::Shortfall(Time now) const {
   const Members::Beats words = Words(now);
   std::vector<std::string> silent;
+  std::vector<std::string> doubting;
   std::vector<std::string> voteless;
   for (const auto& [member, region] : members_.Current()) {
     if (member != name() && !words.contains(member)) {
       silent.push_back(member);
     } else if (member == name() ? !Votes() : !words.at(member)->has_saved_version()) {
-      voteless.push_back(member);
+      const bool doubts = member == name() ? DoubtsFolder() : words.at(member)->doubts_folder();
+      (doubts ? doubting : voteless).push_back(member);
     }
   }
   std::string text = absl::StrCat("a change needs ", members_.Majority(), " of the fleet's ", members_.size(),
@@ -100,6 +123,10 @@ std::string Quorum::Shortfall(Time now) const {
   if (!silent.empty()) {
     absl::StrAppend(&text, "; ", name(), " does not hear ", absl::StrJoin(silent, ", "),
                     " (check --peers, and start a lost one again under its name)");
+  }
+  if (!doubting.empty()) {
+    absl::StrAppend(&text, "; ", absl::StrJoin(doubting, ", "),
+                    " restarted, and must hear the others, since the store may have gone back too");
   }
   if (!voteless.empty()) {
     absl::StrAppend(&text, "; the folder of ", absl::StrJoin(voteless, ", "),
@@ -114,7 +141,9 @@ Quorum::Assent Quorum::HoldsNewest(Time now, Time since, Version newest, const S
     if (Version{word->version()} > newest || !Replaces(kept.state(), word->tip()))
       return Assent::kContradicted;
   }
-  const auto assents = [&](const wire::Beat& word) { return word.echo_us() >= Stamp(since); };
+  const auto assents = [&](const wire::Beat& word) {
+    return word.echo_us() >= Stamp(since) && !IsUnopened(word);
+  };
   if (Count(words, true, assents) >= members_.size()) return Assent::kAll;
   const auto vouches = [&](const wire::Beat& word) { return assents(word) && word.vouches(); };
   return Count(words, caught_up(), vouches) >= members_.Majority() ? Assent::kMajority : Assent::kFew;
@@ -148,8 +177,14 @@ absl::Status Quorum::CheckShared(Time now, uint64_t store) const {
 void Quorum::OnVersion(Time now) {
   if (unreleased_.size() == kMostUnreleased) unreleased_.pop_front();
   unreleased_.push_back(mesh_.snapshot());
-  EndBlank();
+  TrustIfAllAreHeard();
   Announce(now);
+}
+
+void Quorum::OnCompleteStore(Time now) {
+  if (folder_ != Folder::kMayBeOld) return;
+  folder_ = Folder::kTrusted;
+  if (mesh_.snapshot()) Announce(now);
 }
 
 void Quorum::OnSaved(Time now, Version version) {
@@ -162,9 +197,15 @@ void Quorum::OnSaveFailed(Time now) {
   if (!std::exchange(save_fails_, true)) Announce(now);
 }
 
-void Quorum::FillBeat(Version in_folder, wire::Beat& beat) const {
-  if (Votes()) beat.set_saved_version(Number(mesh_.snapshot() ? saved_ : in_folder));
-  if (save_fails_ && !blank_) beat.set_stuck_version(Number(Kept()));
+void Quorum::FillBeat(const Peer& colleague, Version in_folder, wire::Beat& beat) {
+  // Release 0.5.0 takes a missing number for a save, and soon releases what a colleague merely holds.
+  const bool counts_unsaved = colleague.hello.release() == 0;
+  if (counts_unsaved) earlier_votes_ = std::max(earlier_votes_, mesh_.version());
+  const bool is_unopened = !mesh_.snapshot() && in_folder != Version{};
+  if (Votes() || is_unopened || counts_unsaved)
+    beat.set_saved_version(Number(mesh_.snapshot() ? saved_ : in_folder));
+  if (IsStuck()) beat.set_stuck_version(Number(Kept()));
+  beat.set_doubts_folder(DoubtsFolder() && mesh_.snapshot());
   beat.set_last_vote(Number(LastVote()));
   members_.FillBeat(beat);
 }
@@ -178,26 +219,28 @@ void Quorum::Announce(Time now) {
 
 void Quorum::NoteHeard(Time now, const Peer& colleague) {
   const wire::Beat& beat = colleague.beat;
-  // It has yet to take up what its folder holds.
-  if (beat.version() < beat.saved_version()) return;
+  if (IsUnopened(beat)) return;
   const Time first = first_heard_.try_emplace(colleague.hello.name(), now).first->second;
   // A version that stays higher is of another history, and has by then become a rival to the store's.
   if (Version{beat.version()} <= mesh_.version() || now >= first + kWordLasts)
     heard_.insert(colleague.hello.name());
-  EndBlank();
+  TrustIfAllAreHeard();
 }
 
 // Only a version says who the members are.
-void Quorum::EndBlank() { blank_ = blank_ && !(mesh_.snapshot() && HasHeardAll()); }
+void Quorum::TrustIfAllAreHeard() {
+  if (!trusted() && mesh_.snapshot() && HasHeardAll()) folder_ = Folder::kTrusted;
+}
 
 bool Quorum::HasHeardAll() const {
-  const auto is_heard = [&](const auto& member) {
-    return member.first == name() || heard_.contains(member.first);
-  };
+  return HoldsOfAll([&](const std::string& member) { return heard_.contains(member); });
+}
+
+bool Quorum::HoldsOfAll(absl::FunctionRef<bool(const std::string&)> is_heard) const {
+  const auto passes = [&](const auto& member) { return member.first == name() || is_heard(member.first); };
   // A store that has gone back may name the members of long ago, so its own list counts too.
   const std::optional<Members::Names> listed = members_.Listed();
-  return listed && std::ranges::all_of(*listed, is_heard) &&
-         std::ranges::all_of(members_.Current(), is_heard);
+  return listed && std::ranges::all_of(*listed, passes) && std::ranges::all_of(members_.Current(), passes);
 }
 
 // A colleague's number may be of another history. Its last change must be one of this coordinator's, and no
@@ -292,7 +335,7 @@ void Quorum::OnColleagueMessage(Time now, const Peer& colleague, const wire::Mes
   if (message.has_beat()) members_.OnMet(colleague);
   if (colleague.hello.name() == name()) return;
   if (message.has_beat()) {
-    if (blank_) NoteHeard(now, colleague);
+    if (!trusted()) NoteHeard(now, colleague);
     Release(now);
   } else if (message.has_read_request() && caught_up()) {
     wire::Message reply;
@@ -346,12 +389,12 @@ void Quorum::FinishPoll(Time now) {
   if (caught_up()) answered.insert(name());
   if (!mesh_.snapshot() || mesh_.version() < found_ || !IsMajority(answered)) return;
   current_at_ = began_at_;
-  // As in HasHeardAll, the version's members are not enough for one whose folder was empty.
-  const bool ends_blank = answered.size() > members_.CountListed() / 2;
+  // As in HasHeardAll, the version's members are not enough for one whose folder is in doubt.
+  const bool ends_doubt = answered.size() > members_.CountListed() / 2;
   for (const auto& [link, request] : served_) {
     if (link == LinkId{}) {
-      blank_ = blank_ && !ends_blank;
-      polled_ = !blank_;
+      if (ends_doubt) folder_ = Folder::kTrusted;
+      polled_ = trusted();
     } else {
       Answer(now, link, request, *mesh_.snapshot());
     }

@@ -19,9 +19,10 @@ namespace tariff {
 // members have saved it in their folders. So a *poll* of a majority finds every version that a router or host
 // ever had, even while the store is down or has gone back. model/README.md has the argument.
 //
-// A folder may be old, so a coordinator answers polls only once it has caught up since its start. One whose
-// folder was empty is *blank*. It may have lost a vote, so the store's word is not enough: it has no vote
-// until it has polled a majority of the others, or has heard every member.
+// A folder may be old or empty, and so lack a vote that it has cast. A coordinator that starts therefore
+// casts no new vote until it has polled a majority of the others, or has heard every member. If its folder
+// has a version, a read of a *complete* store (mesh/store.h) is enough. It answers polls once it has also
+// caught up.
 //
 // While most folders take no writes, nothing more is released. Reads then get the released version, once a
 // majority have said that they have voted for no later one.
@@ -33,10 +34,13 @@ class Quorum {
   // `mesh` is the coordinator.
   Quorum(MeshRole& mesh, Network& network) : mesh_(mesh), network_(network), members_(mesh) {}
 
-  void Start(Time now, bool blank) {
+  enum class Folder { kEmpty, kMayBeOld, kTrusted };
+  void Start(Time now, Folder folder) {
     started_at_ = now;
-    blank_ = blank;
+    folder_ = folder;
   }
+  // A read has found the store complete.
+  void OnCompleteStore(Time now);
   // What its folder held at the start, and whether that is the coordinator's first version.
   void NoteFolder(Version held, bool adopted) {
     earlier_votes_ = held;
@@ -46,11 +50,10 @@ class Quorum {
   void OnVersion(Time now);
   void OnSaved(Time now, Version version);
   void OnSaveFailed(Time now);
-  // The version to put in the folder, or null. A blank one saves nothing, so that it is blank after a
-  // restart.
-  SnapshotPtr Unsaved() const { return blank_ || saved_ == mesh_.version() ? nullptr : mesh_.snapshot(); }
-  // For a colleague. `in_folder` is what the folder held at the start.
-  void FillBeat(Version in_folder, wire::Beat& beat) const;
+  // The version to put in the folder, or null. A save is a vote, even after a restart.
+  SnapshotPtr Unsaved() const { return !trusted() || saved_ == mesh_.version() ? nullptr : mesh_.snapshot(); }
+  // `in_folder` is what the folder held at the start.
+  void FillBeat(const Peer& colleague, Version in_folder, wire::Beat& beat);
   // Any message of another coordinator.
   void OnColleagueMessage(Time now, const Peer& colleague, const wire::Message& message);
   void OnTick(Time now);
@@ -70,6 +73,10 @@ class Quorum {
   bool HearsMajority(Time now) const;
   bool CanRelease(Time now) const;
   bool CanPoll(Time now) const;
+  // Whether it could release an operator's restore, which makes the store complete.
+  bool CanRestore(Time now) const;
+  // Whether every member, and each that it lists, has said since then that it has no more than this one.
+  bool HasAllThatMembersHold(Time now, Time since) const;
   // Whether so many folders have failed, by words since that time, that no later version has been released.
   bool IsStuckAtReleased(Time now, Time since = kLongAgo) const;
   // Whether it and all that it lists have begun with empty folders, and wait for members that they do not
@@ -78,7 +85,7 @@ class Quorum {
   // Why it cannot release, in words for an operator.
   std::string Shortfall(Time now) const;
   // Its version is as new as any that was released on the word of its predecessors.
-  bool caught_up() const { return !blank_ && (read_store_ || polled_); }
+  bool caught_up() const { return trusted() && (read_store_ || polled_); }
 
   // Which members have said since a time that they hold no version above `newest` and no change that `kept`
   // lacks, this coordinator included. A majority counts only those that have caught up.
@@ -134,15 +141,20 @@ class Quorum {
   Members::Beats Words(Time now) const;
   // The members whose words pass, and the coordinator if it is one and `itself` is set.
   size_t Count(const Members::Beats& words, bool itself, BeatTest passes) const;
-  bool Votes() const { return !save_fails_ && (!blank_ || HasHeardAll()); }
+  bool trusted() const { return folder_ == Folder::kTrusted; }
+  bool Votes() const { return !save_fails_ && (trusted() || HasHeardAll()); }
+  bool DoubtsFolder() const { return folder_ == Folder::kMayBeOld && !save_fails_; }
+  // Whether `is_heard` holds of every other member, and of each that it lists.
+  bool HoldsOfAll(absl::FunctionRef<bool(const std::string&)> is_heard) const;
   void NoteHeard(Time now, const Peer& colleague);
   bool HasHeardAll() const;
-  void EndBlank();
+  void TrustIfAllAreHeard();
   bool HasSaved(const wire::Beat& word, const Snapshot& version) const;
   void Announce(Time now);
   void Release(Time now);
   // The newest version that its folder is known to hold.
-  Version Kept() const { return save_fails_ ? std::max(saved_, found_saved_) : saved_; }
+  Version Kept() const { return IsStuck() ? std::max(saved_, found_saved_) : saved_; }
+  bool IsStuck() const { return folder_ == Folder::kMayBeOld || (save_fails_ && trusted()); }
   // `Beat.last_vote`, or 0.
   Version LastVote() const;
   void Send(Waiting next);
@@ -161,9 +173,9 @@ class Quorum {
   Time started_at_;
   bool read_store_ = false;
   bool polled_ = false;
-  bool blank_ = false;
-  // While it is blank: when each colleague first spoke with its folder open, and those whose version it has
-  // weighed since.
+  Folder folder_ = Folder::kTrusted;
+  // Until that is trusted: when each colleague first spoke with its folder open, and those whose version it
+  // has weighed since.
   std::map<std::string, Time> first_heard_;
   std::set<std::string> heard_;
 
@@ -173,7 +185,8 @@ class Quorum {
   Version saved_{};
   Version found_saved_{};
   bool save_fails_ = false;
-  // No predecessor has voted for a higher version. That is sure only once `knows_earlier_votes_`.
+  // No predecessor has voted for a higher version, nor has release 0.5.0 taken a beat for such a vote. That
+  // is sure only once `knows_earlier_votes_`.
   Version earlier_votes_{};
   bool knows_earlier_votes_ = false;
   std::deque<SnapshotPtr> unreleased_;

@@ -184,7 +184,7 @@ Refill::Claims Refill::Histories(Time now, Claims claims) const {
 
 absl::StatusOr<const wire::State*> Refill::Find(Time now, const Request& request,
                                                 const Claims& claims) const {
-  if (!mesh_.snapshot() || !store_.Reachable(now) || store_.BareRestore() || !quorum_.CanRelease(now))
+  if (!mesh_.snapshot() || !store_.Reachable(now) || store_.BareRestore() || !quorum_.CanRestore(now))
     return absl::UnavailableError(
         "a restore needs the store, and a majority of the coordinators with a version");
   // Plans may have followed since the operator looked.

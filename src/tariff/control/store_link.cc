@@ -152,6 +152,9 @@ void StoreLink::OnRead(Time now, const SnapshotPtr& stored, Version known,
   reached_at_ = now;
   last_read_ = stored;
   replaced_ = false;
+  if (store_.generation().id != generation_.id) generation_at_ = now;
+  generation_ = store_.generation();
+  if (complete()) hooks_.on_complete(now);
   BeforeFirst(now, stored);
   const bool conflicts = stored && Conflicts(*stored);
   const bool lacks_known = !stored || conflicts || found_.number < std::max(known, recalled_) ||
@@ -164,6 +167,15 @@ void StoreLink::OnRead(Time now, const SnapshotPtr& stored, Version known,
   behind_since_ = behind_ ? std::min(behind_since_, now) : kNever;
   if (stored && !conflicts) HandOver(now, stored);
   if (matched_ && stored->version() == disowned_) Renew(*stored, stored->state().fleet());
+}
+
+void StoreLink::CheckComplete(Time now) {
+  checking_ = true;
+  Read(now, [this, since = generation_at_](Time, const absl::StatusOr<SnapshotPtr>& read) {
+    checking_ = false;
+    if (!read.ok() || behind_ || generation_at_ != since || complete()) return;
+    MarkComplete();
+  });
 }
 
 // An emptied store may get a first policy from a write that lost the race at the fleet's start and was sent

@@ -28,6 +28,8 @@ class StoreLink {
     // Comes before a stored version, or null for an empty store, is judged, while none is known.
     Store::Callback<SnapshotPtr> before_first;
     Store::Callback<SnapshotPtr> on_version;
+    // A read has found the store complete. Comes before its version is handed over.
+    std::function<void(Time)> on_complete;
     // The newest version that routers may have, or null.
     std::function<SnapshotPtr()> released;
     std::function<int64_t(Time)> unix_ms;
@@ -63,6 +65,19 @@ class StoreLink {
   // becomes a rival, and the store must do that too.
   void Weigh(Time now, const SnapshotPtr& offered);
   const std::vector<SnapshotPtr>& rivals() const { return rivals_; }
+
+  // Whether the generation that it last read is complete. Otherwise the store may have gone back, and its
+  // word alone does not show what has been released.
+  bool complete() const { return generation_.complete; }
+  // When it first read that generation, if that can be found complete, and is not yet. Otherwise kNever.
+  Time DoubtedSince() const {
+    return complete() || generation_.id == 0 || checking_ ? kNever : generation_at_;
+  }
+  // No member has held more than the known version at some time since then. The generation is complete if a
+  // read now finds that version.
+  void CheckComplete(Time now);
+  // An operator has given up whatever that generation lacks.
+  void MarkComplete() { store_.MarkComplete(generation_.id); }
 
   // That of the store, if it has lately answered. Otherwise 0.
   uint64_t Identity(Time now) const;
@@ -120,6 +135,9 @@ class StoreLink {
   Hooks hooks_;
   // Of the version that the last read found: 0 if there was none, and absent if it could not be used.
   std::optional<uint64_t> stored_fleet_;
+  Store::Generation generation_;
+  Time generation_at_ = kLongAgo;
+  bool checking_ = false;
   bool renewing_ = false;
   std::string write_error_;
   std::string denial_;

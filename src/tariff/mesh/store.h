@@ -36,6 +36,18 @@ class Store {
   // unknown.
   virtual uint64_t identity() const { return 0; }
 
+  // A store can go back only between two generations, as when most of its members restart.
+  struct Generation {
+    // 0 if the store has none to show.
+    uint64_t id = 0;
+    // It is known to have every version that was released before it began, or an operator has given those up.
+    bool complete = true;
+  };
+  // That of the read whose callback runs, or ran last.
+  virtual Generation generation() const { return {}; }
+  // Records in the store that this generation is complete. It may fail, and tells nobody.
+  virtual void MarkComplete(uint64_t /*generation*/) {}
+
   // Linearizable. Null before the first version.
   virtual void Read(Callback<absl::StatusOr<SnapshotPtr>> done) = 0;
   // A read that costs the store no write to its disks. Rarely, after a leader has stalled, it may be stale.

@@ -61,6 +61,15 @@ class EtcdStore final : public MeteredStore {
   }
 
   uint64_t identity() const override { return identity_; }
+  Generation generation() const override { return generation_; }
+
+  void MarkComplete(uint64_t generation) override {
+    if (generation == 0) return;
+    Enqueue([this, generation] {
+      pool_.Ask(
+          kTxn, WriteComplete(generation), [](const auto& /*response*/) {}, MemberPool::kPeriodic);
+    });
+  }
 
   void Read(Callback<absl::StatusOr<SnapshotPtr>> done) override {
     Call(std::move(done),
@@ -240,6 +249,9 @@ class EtcdStore final : public MeteredStore {
     return [this, finish, known = newest_](const auto& response) {
       if (!response.ok()) return finish(response.status());
       identity_ = response->header().cluster_id() ^ prefix_sum_;
+      // Without guards, nothing tells a restarted or restored etcd from one that has run all along.
+      Reply<Generation>([this](Time, Generation found) { generation_ = found; },
+                        pool_.guarded() ? GenerationIn(*response) : Generation{.complete = false});
       if (known && !response->kvs().empty() && Stores(response->kvs(0).value(), *known)) return finish(known);
       const absl::StatusOr<SnapshotPtr> stored = StateIn(*response, known);
       if (stored.ok()) Learn(*stored);
@@ -293,6 +305,8 @@ class EtcdStore final : public MeteredStore {
   std::vector<std::string> members_;
   uint64_t prefix_sum_;
   std::atomic<uint64_t> identity_ = 0;
+  // For the role's thread.
+  Generation generation_;
   // When each member's certificate ends, or 0.
   std::vector<std::atomic<int64_t>> ends_;
   std::vector<std::atomic<int64_t>> client_ends_;

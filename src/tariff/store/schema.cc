@@ -14,6 +14,8 @@ namespace tariff::store {
 namespace {
 
 constexpr const char* kAbsentKey = "tariff/1/absent";
+// Sorts between the state's key and the version's, so that one read has all three.
+constexpr const char* kUnbrokenKey = "tariff/1/unbroken";
 constexpr std::string_view kProductPrefix = "tariff/1/product/";
 // A write's last copy is answered within seconds, long before this many more versions are made.
 constexpr uint64_t kReceipts = 1024;
@@ -199,6 +201,22 @@ absl::Status CheckNewest(const etcd::RangeResponse& response) {
 absl::StatusOr<SnapshotPtr> StateIn(const etcd::RangeResponse& response, const SnapshotPtr& earlier) {
   if (response.kvs().empty()) return SnapshotPtr();
   return ParseStored(response.kvs(0).value(), earlier);
+}
+
+Store::Generation GenerationIn(const etcd::RangeResponse& response) {
+  const uint64_t cluster = response.header().cluster_id();
+  const auto names_it = [&](const etcd::KeyValue& entry) {
+    return entry.key() == kUnbrokenKey && entry.value() == Digits(cluster);
+  };
+  return {cluster, std::ranges::any_of(response.kvs(), names_it)};
+}
+
+etcd::TxnRequest WriteComplete(uint64_t generation, std::optional<uint64_t> before) {
+  etcd::TxnRequest txn = WriteValue(kUnbrokenKey, Digits(generation));
+  // In an empty store, readers would take it for the state.
+  Require(txn, kVersionKey, Compare::GREATER, Digits(0));
+  if (before) Require(txn, kUnbrokenKey, Compare::EQUAL, Digits(*before));
+  return txn;
 }
 
 etcd::RangeRequest ReadHistory(Version oldest, Version newest) {

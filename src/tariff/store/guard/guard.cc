@@ -20,6 +20,7 @@
 #include "tariff/store/guard/programs.h"
 #include "tariff/store/guard/seed.h"
 #include "tariff/store/guard/upkeep.h"
+#include "tariff/store/schema.h"
 
 namespace tariff::store {
 namespace {
@@ -111,6 +112,7 @@ class Guard {
     if (self_.phase() == Report::VOTING) self_.set_holds_all(paired_at_ && !self_.partner().empty());
     if (view_.in_phase > kOfferLasts) EndOffer();
     if (self_.quorum()) self_.clear_former_partner();
+    if (const uint64_t cluster = lookout_.Cluster()) cluster_ = cluster;
     if (auto order = desk_.TakeOrder(); order && !IsVoid(order->recover())) {
       if (MayPair(self_) && !order->recover().without().empty()) found_at_ = now + kRecoveryShown;
       SetOrder(*std::move(order), now + kOrderLasts);
@@ -292,6 +294,7 @@ class Guard {
     *self_.mutable_founding() = founding;
     self_.mutable_invited()->Add(tickets.begin() + 1, tickets.end());
     Publish();
+    if (source.above) completion_ = Completion{};
     return Vote(*seed_);
   }
 
@@ -309,6 +312,7 @@ class Guard {
     absl::StatusOr<Copy> copy = PlantSeed(options_, self_.founding(), seed, lock_);
     if (!copy.ok()) return copy.status();
     running_ = *std::move(copy);
+    if (self_.holds_all()) completion_ = Completion{cluster_};
     Unpair();
     SetOrder({}, kNever);
     Enter(Report::VOTING);
@@ -366,11 +370,18 @@ class Guard {
     DeleteDrafts();
     upkeep_.Begin(running_->database());
     upkeep_at_ = Now() + Upkeep::kPeriod;
+    if (!completion_) return;
+    rpc_.Start(UrlOf(options_.listen, Port::kClient), kTxn, WriteComplete(cluster_, completion_->before),
+               Upkeep::kPeriod, [this](const auto& written) {
+                 if (written.ok()) completion_.reset();
+               });
   }
 
   // Ends etcd, and only then reports what is on the disk.
   void Stop() {
     etcd_.reset();
+    completion_.reset();
+    upkeep_at_ = kLongAgo;
     const std::optional<Copy> stopped = std::exchange(running_, std::nullopt);
     view_.had_quorum = false;
     view_.caught_up = false;
@@ -482,6 +493,14 @@ class Guard {
   // When it last knew that the other two were in no recovery.
   PartnerWatch watch_;
   Time found_at_ = kLongAgo;
+  // The last cluster in which it had a quorum.
+  uint64_t cluster_ = 0;
+  // Set until the running generation is marked complete. One that an operator has ordered always is, and one
+  // that a pair has founded is if the one `before` it was. Only the coordinators can tell of any other.
+  struct Completion {
+    std::optional<uint64_t> before;
+  };
+  std::optional<Completion> completion_;
   // store-ca.crt as etcd started.
   std::string trusted_;
   Time act_at_ = kLongAgo;

@@ -125,6 +125,11 @@ std::pair<const Report*, Time> Lookout::LastAnswer(const std::string& member) co
   return {found->second.Recent(), found->second.answered};
 }
 
+uint64_t Lookout::Cluster() const {
+  const etcd::RangeResponse* read = read_.Recent();
+  return read != nullptr ? read->header().cluster_id() : 0;
+}
+
 bool Lookout::Alarmed() const {
   const etcd::StatusResponse* status = status_.Recent();
   return status != nullptr && std::ranges::any_of(status->errors(), [](const std::string& error) {

@@ -22,6 +22,8 @@ class Lookout {
   void Forget();
   // That member's recent report, or null, and when it came.
   std::pair<const Report*, Time> LastAnswer(const std::string& member) const;
+  // The id of the cluster in which its etcd has a quorum, or 0.
+  uint64_t Cluster() const;
   // Whether etcd refuses writes for want of quota.
   bool Alarmed() const;
   // Why a peer does not count, if that is not mere absence.

@@ -98,7 +98,7 @@ absl::Status Revoke(const Flags& flags) {
               << (is_server ? " or server.secret\n" : "\n");
   if (is_server) {
     std::cout << "once it has stopped, run `tariff retire " << flags.name
-              << "/matcher`; until then, up to all of a cap can stay set aside for it\n";
+              << "/matcher`; until then, its share of a cap can stay set aside for it\n";
   }
   return absl::OkStatus();
 }

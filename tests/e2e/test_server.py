@@ -70,6 +70,18 @@ def test_a_lone_servers_folder_may_be_renamed_but_a_copy_waits_for_the_operator(
     assert (fleet.folder / "copy/sole-voter").exists()
 
 
+def test_the_only_voter_restarts_once_it_hears_the_other_servers_that_it_knows(fleet: Servers) -> None:
+    fleet.found("a")
+    fleet.join("b", "a", "--prepare")
+    assert fleet.failure("b")[0] == 0
+    fleet.kill("a")
+    fleet.restart("a")
+    fleet.await_log("a", "It does not hear the server b")
+    assert fleet.change("a", 2800, "--timeout", 1).returncode == 4
+    fleet.restart("b")
+    fleet.await_log("a")
+
+
 def test_each_mistake_in_joining_is_named_and_changes_nothing(fleet: Servers) -> None:
     fleet.found("a")
     fleet.host("h", *fleet.through("a", "host"))
@@ -200,3 +212,23 @@ def test_a_server_that_cannot_write_says_that_a_revocation_is_stored(fleet: Serv
     assert failed.returncode != 0 and "the change is stored" in failed.stderr
     resource.prlimit(fleet.nodes["a"].pid, resource.RLIMIT_FSIZE, limits)
     wait_for(lambda: "revoked" in fleet.tariff("a", "machines", "list"), "the revocation")
+
+
+def test_a_server_that_cannot_write_stops_trusting_a_revoked_host(fleet: Servers) -> None:
+    fleet.found("a")
+    fleet.host("h", *fleet.through("a", "host"))
+    fleet.await_answer("a")
+    most = resource.prlimit(fleet.nodes["a"].pid, resource.RLIMIT_FSIZE)[1]
+    resource.prlimit(fleet.nodes["a"].pid, resource.RLIMIT_FSIZE, (0, most))
+    assert "the change is stored" in fleet.run("a", "machines", "revoke", "host", "h").stderr
+    wait_for(lambda: fleet.ask("a").headers["X-Tariff-Refusal"] == "NO_HOST", "the loss of its links")
+
+
+def test_a_policy_keeps_the_one_region_that_machines_join(fleet: Servers) -> None:
+    fleet.found("a")
+    first = fleet.policy.read_text()
+    second = "\nregions.far = { hosts = { standard = 1 }, rtt_ms = { local = 20 } }\n"
+    for policy, why in (first + second, "one region"), (first.replace("local", "near"), "keep that name"):
+        fleet.policy.write_text(policy)
+        rejected = fleet.run("a", "policy", "apply", fleet.policy)
+        assert rejected.returncode == 2 and why in rejected.stderr, rejected.stderr

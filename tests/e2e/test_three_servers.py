@@ -1,6 +1,7 @@
 """A fleet that grows from one `tariff server` to three, and loses some."""
 
 import shutil
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -24,6 +25,7 @@ def fleet(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Servers]:
             made.await_log(name)
         made.await_answer("a")
         shutil.copytree(tmp_path / "a", tmp_path / "alone", ignore=shutil.ignore_patterns("*.part", "*.tmp"))
+        (tmp_path / "mark").hardlink_to(tmp_path / "a/sole-voter")
         with Load(made, "a") as load:
             made.join("b", "a")
             made.await_answer("b")
@@ -90,6 +92,42 @@ def test_a_copy_of_the_only_voters_folder_takes_no_change_while_the_others_are_d
     assert "deadline_ms = 2900" in fleet.tariff("a", "policy", "show")
 
 
+def put_back_snapshot(fleet: Servers) -> None:
+    """As when the first server's whole disk goes back, so that its mark is the very file that it had."""
+    shutil.rmtree(fleet.folder / "a")
+    (fleet.folder / "alone").rename(fleet.folder / "a")
+    (fleet.folder / "mark").replace(fleet.folder / "a/sole-voter")
+    fleet.restart("a")
+
+
+def test_a_host_stops_a_snapshot_of_the_only_voter_from_going_on_alone(fleet: Servers) -> None:
+    assert fleet.change("a", 2900).returncode == 0
+    wait_for(lambda: "growth_proof" in (fleet.folder / "h1/registry").read_text(), "the host's news")
+    fleet.kill("a", "b", "c", "h1", "h2")
+    put_back_snapshot(fleet)
+    fleet.await_log("a")
+    fleet.host("h1", "--join", fleet.ip("a"))
+    fleet.await_log("a", "A host has seen three servers vote")
+    assert fleet.change("a", 2800, "--timeout", 1).returncode == 4
+    assert "ready\n" not in fleet.log("h1")
+    for name in "b", "c":
+        fleet.restart(name)
+    fleet.await_answer("a")
+    assert "deadline_ms = 2900" in fleet.tariff("a", "policy", "show", "--timeout", 60)
+
+
+def test_a_change_that_such_a_snapshot_took_unheard_is_lost_only_by_a_choice(fleet: Servers) -> None:
+    assert fleet.change("a", 2900).returncode == 0
+    fleet.kill("a", "b", "c", "h1", "h2")
+    put_back_snapshot(fleet)
+    await_change(fleet, "a", 2800)
+    for name in "b", "c":
+        fleet.restart(name)
+    for name in "a", "b", "c":
+        wait_for(lambda name=name: "the other history has" in fleet.run(name, "status").stdout, "the choice")
+    assert fleet.change("b", 2700, "--timeout", 1).returncode != 0
+
+
 def test_without_a_majority_changes_are_refused_until_lost_servers_are_replaced(fleet: Servers) -> None:
     assert fleet.change("a", 2900).returncode == 0
     fleet.kill("a", "b")
@@ -128,3 +166,16 @@ def test_a_revoked_server_stops_and_a_fourth_takes_its_vote(fleet: Servers) -> N
     fleet.restart("a")
     assert fleet.failure("a")[0] == 7
     assert fleet.run("a", "status", "--coordinators", f"{fleet.ip('b')}:7471").returncode == 7
+
+
+@pytest.mark.parametrize("fleet", [CAPPED], indirect=True, ids=["capped"])
+def test_revoking_a_dead_voter_sets_none_of_a_cap_aside_for_unknown_hosts(fleet: Servers) -> None:
+    wait_for(lambda: "c/matcher" in fleet.run("a", "status", "--hosts").stdout, "the third matcher")
+    # By then the stored census counts it.
+    time.sleep(4)
+    fleet.kill("c")
+    fleet.tariff("a", "machines", "revoke", "server", "c")
+    fleet.await_voters("a", "b")
+    await_change(fleet, "b", 2800)
+    status = fleet.tariff("a", "status", "--hosts")
+    assert "unknown" not in status, status

@@ -13,6 +13,8 @@ namespace tariff::join {
 namespace {
 
 constexpr Duration kPeriod = std::chrono::seconds(3);
+// For a server that is silent. It is within the time for which a sole voter listens at its start.
+constexpr Duration kAskPeriod = std::chrono::milliseconds(500);
 // A dead server delays a host's start by this much.
 constexpr Duration kTimeoutAtStart = std::chrono::seconds(1);
 
@@ -43,6 +45,7 @@ Request JoinedHost::Question() const {
   Request request;
   request.set_password(folder_->identity().password());
   request.mutable_sync()->set_digest(DigestOf(registry_));
+  request.mutable_sync()->set_growth_proof(registry_.growth_proof());
   return request;
 }
 
@@ -58,6 +61,7 @@ absl::Status JoinedHost::CatchUp(const std::string& first) {
       registry_ = folder_->registry();
       return merged;
     }
+    silent_.insert(server);
     spdlog::warn("{}", IsOfAnotherFleet(answer.status()) ? server + " is a server of another fleet"
                                                          : std::string(answer.status().message()));
   }
@@ -66,27 +70,44 @@ absl::Status JoinedHost::CatchUp(const std::string& first) {
 
 void JoinedHost::Follow(Loop& loop) {
   timer_ = std::make_unique<Timer>(loop, [this, &loop](Time now) {
-    timer_->Set(now + kPeriod);
-    AskNext(loop);
+    timer_->Set(now + kAskPeriod);
+    AskDue(now, loop);
   });
-  timer_->Set(Now() + kPeriod);
+  turn_at_ = Now() + kPeriod;
+  timer_->Set(Now() + kAskPeriod);
 }
 
-void JoinedHost::AskNext(Loop& loop) {
-  const std::vector<Machine> servers = Servers(registry_);
-  if (servers.empty()) return;
-  const std::string& server = servers[++turn_ % servers.size()].address();
-  call_ = Call(loop, server, trust_, Question(), kPeriod, [this, &loop](absl::StatusOr<Answer> answer) {
-    if (absl::IsPermissionDenied(answer.status())) {
-      outcome_ = answer.status();
-      return loop.Stop();
-    }
-    if (!answer.ok()) return;
-    registry_ = Merged(registry_, answer->registry());
-    RunErrand([folder = folder_, registry = registry_] {
-      if (const absl::Status kept = folder->Merge(registry); !kept.ok())
-        WarnRarely(std::string(kept.message()));
-    });
+void JoinedHost::AskDue(Time now, Loop& loop) {
+  const std::vector<std::string> servers = AddressesOf(Servers(registry_), Port::kJoin);
+  if (now >= turn_at_ && !servers.empty()) {
+    turn_at_ = now + kPeriod;
+    Ask(servers[++turn_ % servers.size()], loop);
+  }
+  for (const std::string& server : servers) {
+    if (silent_.contains(server)) Ask(server, loop);
+  }
+}
+
+void JoinedHost::Ask(const std::string& server, Loop& loop) {
+  if (calls_.contains(server)) return;
+  calls_[server] = Call(loop, server, trust_, Question(), kPeriod, [this, &loop, server](const auto& answer) {
+    OnAnswer(server, answer);
+    if (!outcome_.ok()) loop.Stop();
+  });
+}
+
+void JoinedHost::OnAnswer(const std::string& server, const absl::StatusOr<Answer>& answer) {
+  calls_.erase(server);
+  if (absl::IsPermissionDenied(answer.status())) outcome_ = answer.status();
+  if (!answer.ok()) {
+    silent_.insert(server);
+    return;
+  }
+  silent_.erase(server);
+  registry_ = Merged(registry_, answer->registry());
+  RunErrand([folder = folder_, registry = registry_] {
+    if (const absl::Status kept = folder->Merge(registry); !kept.ok())
+      WarnRarely(std::string(kept.message()));
   });
 }
 

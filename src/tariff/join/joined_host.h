@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <set>
+#include <string>
 
 #include "absl/status/statusor.h"
 #include "tariff/join/call.h"
@@ -26,7 +29,9 @@ class JoinedHost {
   JoinedHost() = default;
   Request Question() const;
   absl::Status CatchUp(const std::string& first);
-  void AskNext(Loop& loop);
+  void AskDue(Time now, Loop& loop);
+  void Ask(const std::string& server, Loop& loop);
+  void OnAnswer(const std::string& server, const absl::StatusOr<Answer>& answer);
 
   std::shared_ptr<MachineFolder> folder_;
   TlsPtr trust_;
@@ -34,7 +39,12 @@ class JoinedHost {
   Registry registry_;
   size_t turn_ = 0;
   std::unique_ptr<Timer> timer_;
-  std::unique_ptr<Exchange> call_;
+  Time turn_at_ = kLongAgo;
+  // By address.
+  std::map<std::string, std::unique_ptr<Exchange>> calls_;
+  // Those that did not answer when last asked. One may return from an old snapshot, and must then hear of the
+  // fleet's growth before it goes on alone.
+  std::set<std::string> silent_;
   absl::Status outcome_;
 };
 

@@ -154,6 +154,12 @@ Registry MachineFolder::registry() const {
 }
 
 absl::Status MachineFolder::Merge(const Registry& more) {
+  absl::Status kept = WriteMerged(more);
+  if (!kept.ok()) KeepUnwritten(certs() / "ca.crt", {more.revocations().begin(), more.revocations().end()});
+  return kept;
+}
+
+absl::Status MachineFolder::WriteMerged(const Registry& more) {
   const std::lock_guard lock(mutex_);
   const absl::StatusOr<Descriptor> turn = LockRevocations(certs());
   if (!turn.ok()) return turn.status();

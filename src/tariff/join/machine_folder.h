@@ -42,12 +42,13 @@ class MachineFolder {
 
   Registry registry() const;
   // Adds this to the registry, with any revocation that `tariff certs` has put in ca.crt. Then it brings
-  // ca.crt up to date.
+  // ca.crt up to date. If that fails, this process heeds the revocations all the same.
   absl::Status Merge(const Registry& more);
 
  private:
   explicit MachineFolder(const std::filesystem::path& path);
   absl::Status Load();
+  absl::Status WriteMerged(const Registry& more);
 
   const std::filesystem::path path_;
   Descriptor lock_;

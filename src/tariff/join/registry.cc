@@ -58,6 +58,7 @@ Registry Merged(const Registry& a, const Registry& b) {
   }
   for (auto& [id, machine] : machines) *all.add_machines() = std::move(machine);
   all.set_region(std::max(a.region(), b.region()));
+  all.set_growth_proof(std::max(a.growth_proof(), b.growth_proof()));
   all.set_host_secret(std::max(a.host_secret(), b.host_secret()));
   all.set_server_secret(std::max(a.server_secret(), b.server_secret()));
   return all;
@@ -68,6 +69,7 @@ std::string DigestOf(const Registry& registry) { return Sha256(registry.Serializ
 Registry PartFor(const Registry& registry, const std::string& host_id) {
   Registry part;
   part.set_region(registry.region());
+  part.set_growth_proof(registry.growth_proof());
   *part.mutable_revocations() = registry.revocations();
   for (const Machine& machine : registry.machines()) {
     if (machine.kind() == Machine::SERVER || machine.id() == host_id)

@@ -5,10 +5,14 @@
 #include <openssl/x509v3.h>
 #include <sys/file.h>
 
+#include <map>
 #include <memory>
+#include <mutex>
+#include <set>
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "tariff/disk/descriptor.h"
@@ -23,6 +27,17 @@ using List = std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)>;
 
 // The list follows, as DER in base64.
 constexpr const char* kLinePrefix = "# tariff-revoked: ";
+
+struct Unwritten {
+  std::mutex mutex;
+  std::map<std::filesystem::path, std::set<std::string>> lines;
+};
+
+// Never freed, since other threads read credentials until the process ends.
+Unwritten& AllUnwritten() {
+  static auto* const all = new Unwritten;
+  return *all;
+}
 
 // Empty if it cannot be made.
 std::string LineOf(const X509_CRL* list) {
@@ -147,10 +162,21 @@ absl::StatusOr<Descriptor> LockRevocations(const std::filesystem::path& folder) 
   return absl::ErrnoToStatus(errno, "cannot lock " + folder.string());
 }
 
+void KeepUnwritten(const std::filesystem::path& file, const std::vector<std::string>& lines) {
+  const std::lock_guard lock(AllUnwritten().mutex);
+  for (const std::string& line : lines) AllUnwritten().lines[file].insert(line);
+}
+
+std::string UnwrittenIn(const std::filesystem::path& file) {
+  const std::lock_guard lock(AllUnwritten().mutex);
+  const auto found = AllUnwritten().lines.find(file);
+  return found == AllUnwritten().lines.end() ? "" : absl::StrJoin(found->second, "");
+}
+
 absl::Status HeedRevocations(const std::filesystem::path& file, X509_STORE* trusted) {
   const absl::StatusOr<std::string> text = ReadFile(file);
   if (!text.ok()) return text.status();
-  for (absl::string_view line : absl::StrSplit(*text, '\n')) {
+  for (absl::string_view line : absl::StrSplit(UnwrittenIn(file) + *text, '\n')) {
     if (!absl::ConsumePrefix(&line, kLinePrefix)) continue;
     const List list = ParseList(line);
     if (!list || X509_STORE_add_crl(trusted, list.get()) != 1)

@@ -28,6 +28,10 @@ std::vector<std::string> RevocationsIn(const std::string& text);
 // Writers of ca.crt hold this, or each would drop the others' revocations.
 absl::StatusOr<Descriptor> LockRevocations(const std::filesystem::path& folder);
 
+// For revocations that cannot be written to that ca.crt. This process heeds them as if they had been.
+void KeepUnwritten(const std::filesystem::path& file, const std::vector<std::string>& lines);
+std::string UnwrittenIn(const std::filesystem::path& file);
+
 // Makes `trusted` refuse every certificate, an intermediate one too, that one of the lists in `file` names.
 // It has already loaded those in PEM. Lists add up and never lapse. They are believed for where they lie, as
 // the authorities beside them are.

@@ -163,6 +163,7 @@ std::string Tls::Fingerprint() const {
     absl::StrAppend(&fingerprint, file.st_ino, " ", file.st_size, " ", file.st_ctim.tv_sec, " ",
                     file.st_ctim.tv_nsec, " ");
   }
+  absl::StrAppend(&fingerprint, UnwrittenIn(authority_file_).size());
   return fingerprint;
 }
 

@@ -64,6 +64,15 @@ absl::Status CheckAddress(const Machine& server, const Machine* replaced, const 
 
 }  // namespace
 
+absl::Status CheckServersCanRun(const wire::Policy& policy, const std::string& region) {
+  if (policy.regions_size() != 1 || !policy.cells().empty())
+    return absl::InvalidArgumentError(
+        "servers run one region, without cells; for more, run the roles separately");
+  if (region.empty() || policy.regions(0).name() == region) return absl::OkStatus();
+  return absl::InvalidArgumentError("every machine has joined the region " + region +
+                                    ", so it must keep that name");
+}
+
 absl::Status FitToPolicy(const wire::Policy& policy, Machine& host) {
   std::vector<std::string> classes;
   for (const auto& hardware : policy.classes()) classes.push_back(hardware.name());

@@ -20,6 +20,8 @@ inline constexpr size_t kVoters = 3;
 // Revoked ones count. With its revocation a host takes about 500 bytes, and the store takes a value of 1 MiB.
 inline constexpr int kMostMachines = 2000;
 
+// `region` is the fleet's, or empty for a new fleet.
+absl::Status CheckServersCanRun(const wire::Policy& policy, const std::string& region);
 // Fills in the class of a host that names none, if the policy has only one.
 absl::Status FitToPolicy(const wire::Policy& policy, Machine& host);
 

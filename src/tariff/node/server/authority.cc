@@ -103,6 +103,8 @@ join::Secret Authority::SecretFor(Machine::Kind kind, const Registry& registry) 
 
 std::string Authority::ServerProof() const { return join::Hmac(key_, "proof"); }
 
+std::string Authority::GrowthProof() const { return join::Hmac(key_, "growth"); }
+
 absl::StatusOr<Authority::Files> Authority::Issue(Machine& machine, const std::string& region) const {
   const fs::path scratch = certs_.parent_path() / "issuing";
   std::error_code error;

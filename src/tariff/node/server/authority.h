@@ -30,6 +30,8 @@ class Authority {
   join::Secret SecretFor(Machine::Kind kind, const Registry& registry) const;
   // What only a server can know.
   std::string ServerProof() const;
+  // For `Registry.growth_proof`.
+  std::string GrowthProof() const;
 
   // Makes new credentials, and adds to `machine` those that can be revoked. One thread at a time may call it.
   absl::StatusOr<Files> Issue(Machine& machine, const std::string& region) const;

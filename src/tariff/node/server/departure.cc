@@ -4,6 +4,9 @@
 #include <set>
 #include <string>
 
+#include "tariff/policy/succession.h"
+#include "tariff/store/schema.h"
+
 namespace tariff::server {
 namespace {
 
@@ -38,6 +41,13 @@ bool MayGoOnWithoutRevoked(const std::vector<store::MemberStatus>& voters, const
   for (const std::string& member : members) lacking.erase(member);
   return voters.size() == members.size() && members.size() > 1 && lacking.size() == 1 &&
          Departed(registry).contains(*lacking.begin());
+}
+
+bool AwaitsCoordinators(const std::string& member, const std::filesystem::path& certs) {
+  store::Rpc rpc({.members = {}, .certs = certs, .bind = ""});
+  const auto read = rpc.Await(store::UrlOf(member, store::Port::kClient), store::kRange, store::ReadState());
+  const absl::StatusOr<SnapshotPtr> newest = read.ok() ? store::StateIn(*read) : read.status();
+  return !newest.ok() || (*newest && IsBareRestore((*newest)->state()));
 }
 
 }  // namespace tariff::server

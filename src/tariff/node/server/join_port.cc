@@ -91,8 +91,12 @@ void JoinPort::OnRequest(uint64_t number, const absl::StatusOr<std::string>& bod
     (*answer.mutable_files())[join::kAuthorityFile] = authority_.certificate();
     return Send(number, answer);
   }
-  if (absl::Status known = CheckSender(request, folder_.registry()); !known.ok()) return Send(number, known);
-  if (request.has_sync()) return Send(number, Sync(request));
+  // A folder that is old enough to lack the proof may not know the sender either.
+  if (!ProvesGrowth(request)) {
+    if (absl::Status known = CheckSender(request, folder_.registry()); !known.ok())
+      return Send(number, known);
+    if (request.has_sync()) return Send(number, Sync(request));
+  }
   if (changes_ == kMostChanges) return Send(number, absl::UnavailableError("other machines are joining"));
   ++changes_;
   hooks_.on_change(std::move(request), [this, number, post = loop_.Poster()](absl::StatusOr<Answer> answer) {
@@ -101,6 +105,11 @@ void JoinPort::OnRequest(uint64_t number, const absl::StatusOr<std::string>& bod
       Send(number, answer);
     });
   });
+}
+
+bool JoinPort::ProvesGrowth(const Request& request) const {
+  return join::SameKey(request.sync().growth_proof(), authority_.GrowthProof()) &&
+         folder_.registry().growth_proof().empty();
 }
 
 void JoinPort::Send(uint64_t number, const absl::StatusOr<Answer>& answer) {

@@ -22,7 +22,8 @@ class JoinPort {
 
   using Reply = std::function<void(absl::StatusOr<join::Answer>)>;
   struct Hooks {
-    // Gets each join and revocation whose sender has a secret. Any thread may reply.
+    // Gets each join and revocation whose sender has a secret, and a proof of growth that is news. Any thread
+    // may reply.
     std::function<void(join::Request, Reply)> on_change;
     // Another server has said that this one is revoked.
     std::function<void(absl::Status)> on_revoked;
@@ -36,6 +37,7 @@ class JoinPort {
 
  private:
   void OnRequest(uint64_t number, const absl::StatusOr<std::string>& body);
+  bool ProvesGrowth(const join::Request& request) const;
   void Send(uint64_t number, const absl::StatusOr<join::Answer>& answer);
   absl::Status CheckSender(const join::Request& request, const Registry& registry) const;
   absl::StatusOr<join::Answer> Sync(const join::Request& request);

@@ -10,6 +10,7 @@
 #include "tariff/net/listener.h"
 #include "tariff/net/networks.h"
 #include "tariff/node/machine.h"
+#include "tariff/node/server/admission.h"
 #include "tariff/node/server/authority.h"
 #include "tariff/node/server/server.h"
 #include "tariff/node/server/server_roles.h"
@@ -65,13 +66,11 @@ absl::Status Found(join::MachineFolder& folder, const Machine& server, const std
   const absl::StatusOr<std::string> text = ReadFile(file);
   const absl::StatusOr<wire::Policy> policy = text.ok() ? ParsePolicy(*text, file) : text.status();
   if (!policy.ok()) return policy.status();
-  if (policy->regions_size() != 1 || !policy->cells().empty()) {
-    return absl::InvalidArgumentError(
-        file.string() + ": servers run one region, without cells; for more, run the roles separately");
-  }
+  if (const absl::Status fits = CheckServersCanRun(*policy, ""); !fits.ok())
+    return absl::InvalidArgumentError(absl::StrCat(file.string(), ": ", fits.message()));
   absl::Status made = folder.Begin(server);
   if (made.ok()) made = WriteDurably(folder.path() / kFirstPolicyFile, *text);
-  if (made.ok()) made = ClaimSoleVote(folder.path());
+  if (made.ok()) made = MarkSoleVoter(folder.path());
   if (made.ok()) made = Authority::Found(folder, policy->regions(0).name());
   if (made.ok()) spdlog::info("made a new fleet, whose folder is {}", folder.path().string());
   return made;

@@ -31,7 +31,10 @@ absl::Status WrongSecret(Machine::Kind kind) {
 
 absl::StatusOr<Answer> Registrar::Handle(const Request& request) {
   if (request.has_join()) return Join(request);
-  if (absl::Status revoked = Revoke(request.revoke()); !revoked.ok()) return revoked;
+  Registry grown;
+  grown.set_growth_proof(request.sync().growth_proof());
+  const absl::Status done = request.has_sync() ? folder_.Merge(grown) : Revoke(request.revoke());
+  if (!done.ok()) return done;
   return Answer();
 }
 
@@ -123,7 +126,9 @@ void Registrar::FillVotes(const std::set<std::string>& running) {
   if (Registry trial = folder_.registry(); !GiveVotes(running, trial)) return;
   const absl::Status given = stored_.Change([&](Registry& registry) {
     const Registry before = registry;
-    return GiveVotes(running, registry) ? CheckVotersMayChange(before, "") : absl::OkStatus();
+    if (!GiveVotes(running, registry)) return absl::OkStatus();
+    registry.set_growth_proof(authority_.GrowthProof());
+    return CheckVotersMayChange(before, "");
   });
   if (!given.ok()) WarnRarely(absl::StrCat("a server waits for its vote: ", given.message()));
 }

@@ -15,7 +15,7 @@ class Registrar {
   Registrar(join::MachineFolder& folder, const Authority& authority)
       : folder_(folder), authority_(authority), stored_(folder) {}
 
-  // A join, or a server's order to revoke.
+  // A join, a server's order to revoke, or a host's true proof of the fleet's growth.
   absl::StatusOr<join::Answer> Handle(const join::Request& request);
   // Makes three voters, if enough of the servers with these ids have no vote, and the present voters are all
   // in service.

@@ -47,11 +47,11 @@ class Server {
          std::function<void()> on_ready)
       : folder_(folder),
         authority_(authority),
+        options_(options),
         on_ready_(std::move(on_ready)),
         registrar_(folder, authority),
         port_(port_loop_, folder, authority,
-              {std::bind_front(&Server::OnChange, this), std::bind_front(&Server::Fail, this)}),
-        roles_(std::make_unique<ServerRoles>(folder, options, std::bind_front(&Server::Fail, this))) {}
+              {std::bind_front(&Server::OnChange, this), std::bind_front(&Server::Fail, this)}) {}
 
   absl::Status Run() {
     if (absl::Status listening = port_.Listen(); !listening.ok()) return listening;
@@ -92,6 +92,8 @@ class Server {
       const absl::StatusOr<join::Answer> answer = registrar_.Handle(request);
       // Whoever revoked may read the new secrets at once.
       WriteFiles(folder_.registry()).IgnoreError();
+      // A host that has proved the fleet's growth asks for its version next.
+      if (roles_) MayRunRoles(folder_.registry());
       reply(answer);
     });
   }
@@ -105,21 +107,22 @@ class Server {
     return kept;
   }
 
+  // Stops them if it may not.
   bool MayRunRoles(const Registry& registry) {
-    const std::vector<Machine> voters = join::Voters(registry);
-    if (voters.size() != 1 || voters.front().id() != folder_.identity().machine().id()) {
-      DropSoleVote(folder_.path());
-      return true;
-    }
-    if (has_sole_vote_) return true;
-    const absl::Status claimed = ClaimSoleVote(folder_.path());
-    if (!claimed.ok()) WarnRarely(std::string(claimed.message()));
-    return has_sole_vote_ = claimed.ok();
+    const absl::Status allowed = sole_vote_.Check(registry, port_.Running());
+    if (allowed.ok()) return true;
+    // First, since the router takes a while to drain.
+    if (roles_) roles_->StopCoordinator();
+    WarnRarely(std::string(allowed.message()));
+    roles_.reset();
+    return false;
   }
 
   void Follow(Time now) {
     const Registry registry = folder_.registry();
     if (!MayRunRoles(registry)) return follow_.Set(Now() + kFollowPeriod);
+    if (!roles_)
+      roles_ = std::make_unique<ServerRoles>(folder_, options_, std::bind_front(&Server::Fail, this));
     roles_->Follow(registry);
     if (roles_->ready() && on_ready_) std::exchange(on_ready_, nullptr)();
     if (now >= use_store_at_) {
@@ -139,11 +142,12 @@ class Server {
 
   join::MachineFolder& folder_;
   const Authority& authority_;
+  const ServerOptions& options_;
   std::function<void()> on_ready_;
   Loop loop_;
   Timer follow_{loop_, [this](Time now) { Follow(now); }};
   Time use_store_at_ = kLongAgo;
-  bool has_sole_vote_ = false;
+  SoleVote sole_vote_{folder_.path(), folder_.identity().machine().id()};
   absl::Status outcome_;
   Registrar registrar_;
   Loop port_loop_;

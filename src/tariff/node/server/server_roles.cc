@@ -11,6 +11,7 @@
 #include "tariff/net/log.h"
 #include "tariff/node/daemons/coordinator.h"
 #include "tariff/node/daemons/router.h"
+#include "tariff/node/server/admission.h"
 #include "tariff/node/server/departure.h"
 #include "tariff/node/shortage.h"
 #include "tariff/store/guard/operations.h"
@@ -163,6 +164,7 @@ void ServerRoles::LookAtStore(const Registry& registry) {
   const auto reports = store::ReadStatus(access);
   if (!reports.ok()) return;
   if (const auto& own = reports->front().report; own.ok() && own->quorum()) {
+    if (AwaitsCoordinators(Own(Port::kStore), folder_.certs())) return;
     spdlog::info("the store has a quorum");
     store_up_at_ = Now();
     if (join::Identity identity = folder_.identity(); identity.founds()) {
@@ -198,6 +200,9 @@ void ServerRoles::StartCoordinator(const Registry& registry) {
   coordinator.role.name = folder_.identity().machine().name();
   coordinator.role.region = registry.region();
   coordinator.role.peers = peers_ = join::AddressesOf(voters, Port::kCoordinator);
+  coordinator.role.check_policy = [region = registry.region()](const wire::Policy& policy) {
+    return CheckServersCanRun(policy, region);
+  };
   coordinator.listen = Own(Port::kCoordinator);
   coordinator.store = {join::AddressesOf(voters, Port::kStore), folder_.certs(), ""};
   coordinator.data = folder_.path() / "coordinator";

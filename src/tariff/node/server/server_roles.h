@@ -39,6 +39,9 @@ class ServerRoles {
   // block for a few seconds.
   void Follow(const join::Registry& registry);
 
+  // Until the next Follow, the server takes no change and confirms no version.
+  void StopCoordinator() { coordinator_.reset(); }
+
   bool ready() const;
 
  private:
@@ -64,7 +67,7 @@ class ServerRoles {
   std::unique_ptr<store::Child> store_;
   Addresses members_;
   Time start_store_at_ = kLongAgo;
-  // Since when it has had a quorum of `members_`.
+  // Since when it has had a quorum of `members_`, and no recovery that the coordinators have yet to take up.
   Time store_up_at_ = kNever;
   const std::shared_ptr<std::atomic<bool>> recovering_ = std::make_shared<std::atomic<bool>>();
 

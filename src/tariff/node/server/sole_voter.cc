@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <string>
+#include <vector>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/disk/files.h"
@@ -39,21 +40,45 @@ absl::Status Mark(const fs::path& file) {
   return kept;
 }
 
-}  // namespace
-
-absl::Status ClaimSoleVote(const fs::path& folder) {
-  const fs::path file = folder / kMarkFile;
+absl::Status Claim(const fs::path& file, const std::string& doubt) {
   const absl::StatusOr<std::string> stated = ReadFile(file);
   if (absl::IsNotFound(stated.status())) return Mark(file);
   const absl::StatusOr<std::string> birth = stated.ok() ? BirthOf(file) : stated;
-  if (!birth.ok() || *birth == *stated) return birth.status();
+  if (!birth.ok() || (*birth == *stated && doubt.empty())) return birth.status();
   return absl::FailedPreconditionError(
-      absl::StrCat(folder.string(),
-                   " is a copy from when this was the only voter, so it waits to hear from the others. If "
-                   "this fleet has never had three servers, delete ",
+      absl::StrCat(file.parent_path().string(), *birth == *stated ? " may be" : " is",
+                   " a copy from when this was the only voter, so it waits to hear from the others. ", doubt,
+                   "If this fleet has never had three servers, or those are lost with their changes, delete ",
                    file.string()));
 }
 
-void DropSoleVote(const fs::path& folder) { unlink((folder / kMarkFile).c_str()); }
+// A sentence that says why other servers may vote by now, or nothing.
+std::string Doubt(const join::Registry& registry, const std::set<std::string>& running) {
+  if (!registry.growth_proof().empty()) return "A host has seen three servers vote. ";
+  for (const join::Machine& server : join::Servers(registry)) {
+    if (!server.votes() && !running.contains(server.id()))
+      return absl::StrCat("It does not hear ", join::Describe(server), ". ");
+  }
+  return "";
+}
+
+}  // namespace
+
+absl::Status MarkSoleVoter(const fs::path& folder) { return Mark(folder / kMarkFile); }
+
+absl::Status SoleVote::Check(const join::Registry& registry, const std::set<std::string>& running) {
+  const fs::path file = folder_ / kMarkFile;
+  const std::vector<join::Machine> voters = join::Voters(registry);
+  if (voters.size() != 1 || voters.front().id() != id_) {
+    // A copy that is later written over the folder then makes a new file.
+    unlink(file.c_str());
+    return absl::OkStatus();
+  }
+  if (claimed_ && registry.growth_proof() == growth_proof_) return absl::OkStatus();
+  absl::Status claim = Claim(file, Doubt(registry, running));
+  claimed_ = claim.ok();
+  growth_proof_ = registry.growth_proof();
+  return claim;
+}
 
 }  // namespace tariff::server

@@ -1,18 +1,38 @@
-// A fleet's only voter cannot tell from its registry that the fleet has since grown, if its folder is an old
-// copy. It would then acknowledge changes that the other voters never see. So it keeps a file that states its
-// own time of creation, which is false in any copy but a snapshot of the whole disk.
 #pragma once
 
 #include <filesystem>
+#include <set>
+#include <string>
+#include <utility>
 
 #include "absl/status/status.h"
+#include "tariff/join/registry.h"
 
 namespace tariff::server {
 
-// Marks a folder that has no mark. Fails if its mark has been copied, until the operator deletes that.
-absl::Status ClaimSoleVote(const std::filesystem::path& folder);
+// A fleet's only voter cannot tell from its registry that the fleet has since grown, if its folder is old. It
+// would then acknowledge changes that the other voters never see. So it waits on any sign of that:
+// - Its mark, a file that states its own time of creation, is false, as in any copy but a snapshot of the
+// disk.
+// - A host has shown it the proof of the fleet's growth.
+// - It has yet to hear another server of its registry, which may be a voter by now.
+// An operator overrules these by deleting the mark.
+class SoleVote {
+ public:
+  SoleVote(std::filesystem::path folder, std::string id) : folder_(std::move(folder)), id_(std::move(id)) {}
 
-// For a fleet that has grown. A copy that is later written over the folder then makes a new file.
-void DropSoleVote(const std::filesystem::path& folder);
+  // Fails while the server must run no roles. `running` has the ids of the other servers that answer.
+  absl::Status Check(const join::Registry& registry, const std::set<std::string>& running);
+
+ private:
+  const std::filesystem::path folder_;
+  const std::string id_;
+  bool claimed_ = false;
+  // The registry's, when it was claimed.
+  std::string growth_proof_;
+};
+
+// For the folder of a new fleet.
+absl::Status MarkSoleVoter(const std::filesystem::path& folder);
 
 }  // namespace tariff::server

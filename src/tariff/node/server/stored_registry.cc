@@ -72,8 +72,8 @@ absl::Status StoredRegistry::Attempt(const std::string& url,
   if (!written->succeeded()) return absl::AbortedError("other changes keep coming first");
   absl::Status kept = folder_.Merge(next);
   if (kept.ok()) return kept;
-  return {kept.code(), absl::StrCat("the change is stored, but this server lacks it until it can write: ",
-                                    kept.message())};
+  return {kept.code(),
+          absl::StrCat("the change is stored, but this server cannot write its own copy: ", kept.message())};
 }
 
 absl::Status StoredRegistry::Change(const std::function<absl::Status(Registry&)>& edit) {

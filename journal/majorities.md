@@ -36,7 +36,7 @@ A fleet that has lost its majority needs no command either. Starting a coordinat
 ## What is left
 
 An old folder looks like a sound one. If the store goes back with it, and all other holders are away, a majority without the change goes on. To close that, every restart would have to wait for all members,
-so one dead coordinator and one restart would stop all plans. We kept the store as the second witness. Hosts that remember the change do not serve, and it comes back, or forces a choice, with its first holder.
+so one dead coordinator and one restart would stop all plans. We kept the store as the second witness. Hosts that remember the change do not serve, and it comes back, or forces a choice, with its first holder. [A later rule](old-folders.md) closes this.
 
 ## Wrong guesses
 

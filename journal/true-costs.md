@@ -34,7 +34,7 @@ With an idle first seller that was thousands of times too much. Requests then ch
 | 5 full hosts | 10 | 0.457 | 0.452 on 9, 0.467 on 10 |
 | 8 hosts, half idle | 9 | 0.497 | 0.491 on 9, 0.497 on 10 |
 
-It knows no queues, so it is a tenth short where today's fleet has slack.
+It knows no queues, so it was a tenth short where today's fleet has slack. [It now adds that.](accelerators.md#hosts-for-twice-the-traffic)
 
 ## Items far above an assumed bound
 

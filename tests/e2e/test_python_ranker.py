@@ -310,3 +310,34 @@ def test_a_grpc_rankers_depth_may_be_one_call(example, example_fleet, tmp_path):
     with grpc.insecure_channel(example_fleet.gateway) as channel:
         assert wait_for(calls_of_a_wide_answer, "a wide answer") == [1728]
     server.stop(0)
+
+
+def test_no_call_passes_its_own_scorers_batch_items(example, example_fleet):
+    api, speller = example.ranker.ranker_pb2, example.ranker.Speller(example.ranker.SCORERS)
+    limits, most = {"edits": 1001}, dict.fromkeys(example.ranker.SCORERS, 0)
+
+    def describe(_call, _context):
+        return api.DescribeResponse(scorers=most, answer_items=3, streams=True, batch_items=1000,
+                                    scorer_batch_items=limits).SerializeToString()
+
+    def stream(calls, context):
+        for call in map(api.ScoreCall.FromString, calls):
+            items = sum(it.positions.count + len(it.items.ids) for it in call.requests)
+            most[call.requests[0].scorer] = max(most[call.requests[0].scorer], items)
+            responses = [speller.score(it, context) for it in call.requests]
+            yield api.ScoreCallResponse(responses=responses).SerializeToString()
+
+    server = grpc.server(ThreadPoolExecutor(2), [grpc.method_handlers_generic_handler("tariff.v1.Ranker", {
+        "Describe": grpc.unary_unary_rpc_method_handler(describe),
+        "ScoreStream": grpc.stream_stream_rpc_method_handler(stream)})])
+    command = BIN / "tariff-host", "--ranker", f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    server.start()
+    example_fleet.start(POLICY)
+    assert example_fleet.spawn_host(0, *command).wait(60) != 0
+    assert "must give the scorer edits from 1 to batch_items" in example_fleet.host_log(0)
+    limits["edits"] = 30
+    example_fleet.add_host(1, *command)
+    with grpc.insecure_channel(example_fleet.gateway) as channel:
+        wait_for(lambda: example.client.correct(channel, TYPO, 100).answer.depth == "thorough")
+    server.stop(0)
+    assert most["edits"] <= 30 < most["letters"] <= 1000

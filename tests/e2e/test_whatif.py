@@ -68,7 +68,8 @@ def test_it_says_how_many_hosts_more_traffic_needs(tmp_path):
 
     # A third of the hosts are cards. Baselines take one processor, and all depth would take two cards.
     assert hosts(POLICY) == [(6, 3), (30, 15)]
-    assert hosts(POLICY.replace("cpu = 2, gpu = 1", "cpu = 20, gpu = 10")) == [(12, 3), (60, 15)]
+    # A fleet with time to spare is matched only with a tenth more, for queues.
+    assert hosts(POLICY.replace("cpu = 2, gpu = 1", "cpu = 20, gpu = 10")) == [(13, 3), (66, 15)]
     assert hosts("fleet_budget_lanes = 2.5\n" + POLICY) == [(None, 3), (None, None)]
 
 

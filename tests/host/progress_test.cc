@@ -84,7 +84,8 @@ TEST(Progress, CostsAllDepthsAtOnceAsItCostsEachAlone) {
     const Catalog catalog = DrawCatalog(random);
     Progress::Costs costs{
         .item = {{{0.1F}, {0.7F}, {1.3F}}}, .call = {{{0.3F}, {2}, {0}}}, .full_call = {{{1}, {3}, {5}}}};
-    costs.batch_items = seed % 3 == 0 ? 16 : 0;
+    if (seed % 3 == 0) costs.batch_items.fill(costs.least_batch_items = 16);
+    if (seed % 21 == 0) costs.batch_items[0] = 40;
     Progress progress;
     if (seed % 5 == 0) progress.SetListwise(1);
     if (seed % 4 == 0) progress.SplitAt(20);

@@ -36,6 +36,30 @@ TEST_F(SharedCalls, AStageIsCostedWithEveryCallThatItFills) {
   EXPECT_NEAR(explanation_.steps(0).cost_ms(), 224 * 0.05 + 14 * 3, 8);
 }
 
+TEST_F(SharedCalls, EachScorerHasItsOwnLimitAndIsCostedByIt) {
+  batch_items_ = 4096;
+  call_ = FromMillis(3);
+  Start(1, R"(scorers.light.item_cost_us = 50
+      scorers.heavy.item_cost_us = 500
+      depths.base = { stages = [{ light = 100 }], quality = 1 }
+      depths.deep = { stages = [{ light = 100 }, { heavy = 40 }], quality = 2 })");
+  const ScorerKey heavy = pace().keys()[*pipeline().catalog().FindScorer("heavy")];
+  pace().LimitCalls(heavy, 9);
+  for (int request = 0; request < 20; ++request) Serve();
+  ASSERT_EQ(Serve(), "deep");
+  EXPECT_NEAR(explanation_.steps(0).cost_ms(), 40 * 0.5 + 5 * 3, 4);
+  for (int request = 0; request < 3; ++request) Admit();
+  RunFor(FromMillis(200));
+  std::map<bool, int> most;
+  for (const Call& call : calls_) {
+    int items = 0;
+    for (const Batch& batch : call.batches) items += batch.size();
+    most[call.scorer == heavy] = std::max(most[call.scorer == heavy], items);
+  }
+  EXPECT_EQ(most[true], 9);
+  EXPECT_GT(most[false], 100);
+}
+
 TEST_F(SharedCalls, AFirstCallOfCheapItemsHoldsEnoughToTimeThem) {
   batch_items_ = 4096;
   item_us_["light"] = 1;

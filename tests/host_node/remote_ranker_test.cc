@@ -64,6 +64,14 @@ TEST_F(RemoteRankingTest, DoublesThatWouldTieAsFloatsPickEachStageAndTheAnswer) 
   EXPECT_THAT(ranking_.Conclude(deep_).items, ElementsAre(10, 13));
 }
 
+TEST_F(RemoteRankingTest, AScorersLimitIsTheLowestThatNamesIt) {
+  const auto limits = Parse<v1::DescribeResponse>(R"(batch_items: 100
+      scorer_batch_items { key: "*/b" value: 50 } scorer_batch_items { key: "b" value: 20 })");
+  EXPECT_EQ(RemoteRanker(limits).BatchItemsOf(catalog_, 0), 100);
+  EXPECT_EQ(RemoteRanker(limits).BatchItemsOf(catalog_, 1), 20);
+  EXPECT_EQ(RemoteRanker(limits, "ads").BatchItemsOf(catalog_, 1), 50);
+}
+
 TEST_F(RemoteRankingTest, PassesOnWhichScorersWereWarm) {
   ranking_.Open(deep_, 0);
   ASSERT_TRUE(Take(0, 0, 5, "ids: [10] scores: [1]").ok());

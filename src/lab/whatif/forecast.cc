@@ -27,6 +27,9 @@ constexpr double kRefusalCost = 100;
 constexpr double kPrecision = 1e-3;
 // A fleet is large enough if it falls short by no more than this, which is a few times the solver's error.
 constexpr double kShortfall = 3 * kPrecision;
+// Queues cost a full fleet some depth, so one that is to match a fleet with time to spare needs this much
+// more. journal/accelerators.md has the runs.
+constexpr double kRoomForQueues = 1.1;
 constexpr double kMostTraffic = 1e4;
 constexpr int kMostDoublings = 8;
 
@@ -233,6 +236,11 @@ absl::StatusOr<std::vector<Variant>> Variants(const Decisions& decisions, const 
   return all;
 }
 
+int64_t HostsInStep(const Variant& variant) {
+  return static_cast<int64_t>(
+      std::ceil(std::reduce(variant.hosts.begin(), variant.hosts.end()) * variant.traffic));
+}
+
 // The fewest hosts that are `enough`, to within half a percent.
 std::optional<int64_t> FewestHosts(const Decisions& decisions, const Variant& variant,
                                    absl::FunctionRef<bool(const Forecast::Result&)> enough) {
@@ -244,7 +252,7 @@ std::optional<int64_t> FewestHosts(const Decisions& decisions, const Variant& va
     return enough(Program(decisions, scaled).Solve(prices));
   };
   int64_t too_few = 0;
-  auto hosts = static_cast<int64_t>(std::ceil(today * variant.traffic));
+  int64_t hosts = HostsInStep(variant);
   for (int doublings = 0; !suffice(hosts); ++doublings) {
     if (doublings == kMostDoublings) return std::nullopt;
     too_few = std::exchange(hosts, 2 * hosts);
@@ -261,8 +269,11 @@ Forecast::Size SizeFor(const Decisions& decisions, const Variant& variant, const
   const auto as_today = [&](const Forecast::Result& it) {
     return serves_all(it) && it.worth >= (1 - kShortfall) * variant.traffic * today.worth;
   };
-  return {variant.traffic, FewestHosts(decisions, variant, as_today),
-          FewestHosts(decisions, variant, serves_all)};
+  std::optional<int64_t> hosts = FewestHosts(decisions, variant, as_today);
+  // Hosts that grow with the traffic are as full as today's, whose queues are in the comparison already.
+  if (const int64_t in_step = HostsInStep(variant); hosts && *hosts < in_step)
+    hosts = std::min<int64_t>(std::llround(static_cast<double>(*hosts) * kRoomForQueues), in_step);
+  return {variant.traffic, hosts, FewestHosts(decisions, variant, serves_all)};
 }
 
 absl::Status AddPurchases(const wire::Policy& policy, const Variant& today, std::span<const double> prices,

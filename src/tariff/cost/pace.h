@@ -80,6 +80,12 @@ class Pace {
   // By the scorers of the last catalog.
   std::span<const ScorerKey> keys() const { return keys_; }
 
+  // The most items in one of the scorer's shared calls, on lanes that take `most`. A `limit` of 0 is none.
+  void LimitCalls(ScorerKey key, int limit) { At(key).batch_items = limit; }
+  int BatchItems(ScorerKey key, int most) const {
+    return At(key).batch_items > 0 ? std::min(At(key).batch_items, most) : most;
+  }
+
   // Returns whether work was being chosen by a lower figure until then.
   bool Observe(Time now, ScorerKey key, const Observation& call);
   // For a stage of so many items that cannot be probed in part. If an old figure or a guess makes it too long
@@ -211,6 +217,7 @@ class Pace {
     Compute counted_bound{std::numeric_limits<float>::infinity()};
     // 0 if the policy declares none.
     float max_item_cost_us = 0;
+    int batch_items = 0;
     WarmCost warm{};
     WorstCase worst{};
     // The revision that `quote` is of.

@@ -22,6 +22,7 @@ class Paces {
   }
   Pace& Of(ScorerKey key) { return paces_[Pace::NumberOf(key)]; }
   Compute Fixed(ScorerKey key) const { return paces_[Pace::NumberOf(key)].Fixed(key); }
+  int BatchItems(ScorerKey key, int most) const { return paces_[Pace::NumberOf(key)].BatchItems(key, most); }
 
  private:
   bool calls_cost_;

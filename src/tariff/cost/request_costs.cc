@@ -82,6 +82,14 @@ inline void RequestCosts::PriceItems(int scorer, const Pace& pace, const Pace::Q
   plan_.item[scorer] = line.estimate * quote.planned_of * discount;
 }
 
+void RequestCosts::LimitCalls(int batch_items, const Pace& pace) {
+  plan_.least_batch_items = batch_items;
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    plan_.batch_items[scorer] = pace.BatchItems(lines_[scorer].key, batch_items);
+    plan_.least_batch_items = std::min(plan_.least_batch_items, plan_.batch_items[scorer]);
+  }
+}
+
 void RequestCosts::Reprice(const Pace& pace) {
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     Line& line = lines_[scorer];
@@ -125,7 +133,7 @@ UnitCosts RequestCosts::Forecast() const {
 // figure would hold too few to keep up, for good.
 Compute RequestCosts::ItemOfFullList(int scorer, bool optional) const {
   const Pace::Bounds& bounds = lines_[scorer].bounds;
-  return optional || plan_.batch_items == 0 ? bounds.of_full_list : bounds.of_dearest_list;
+  return optional || !plan_.shared() ? bounds.of_full_list : bounds.of_dearest_list;
 }
 
 Compute RequestCosts::ItemCost(int scorer, bool optional) const {
@@ -140,8 +148,7 @@ RequestCosts::Sizing RequestCosts::SizingOf(int scorer, bool optional) const {
   const Line& line = lines_[scorer];
   const Compute item = ItemCost(scorer, optional);
   Sizing sizing{item, item, item, std::numeric_limits<float>::infinity(), Awaited(scorer)};
-  if (!line.timed || plan_.batch_items > 0 || line.bounds.declared)
-    sizing.bound = std::max(item, line.bounds.item);
+  if (!line.timed || plan_.shared() || line.bounds.declared) sizing.bound = std::max(item, line.bounds.item);
   // Optional work is already sized by a full list.
   if (!line.timed)
     sizing.worst = std::max({item, line.bounds.worst_seen, optional ? item : line.bounds.worst_of_full_list});

@@ -52,7 +52,7 @@ class RequestCosts {
   RequestCosts(const Pipeline& pipeline, const frame::Work& work, const Pace& pace);
 
   // For lanes whose calls hold this many items at most. Reprice must follow.
-  void LimitCalls(int batch_items) { plan_.batch_items = batch_items; }
+  void LimitCalls(int batch_items, const Pace& pace);
   // What an item of the stage takes on this request's list, by the ranker's own timing. Reprice must follow.
   void SetTrial(int scorer, Compute item) { lines_[scorer].trial = item; }
   // Takes up a new pace, for the scorers that it has not timed itself.

@@ -18,15 +18,17 @@ constexpr int CallsFilled(int items, int batch_items) {
 struct UnitCosts {
   // Of the calls that so many items fill before their last.
   Compute FullCalls(int scorer, int items) const {
-    return full_call[scorer] * static_cast<float>(CallsFilled(items, batch_items));
+    return full_call[scorer] * static_cast<float>(CallsFilled(items, batch_items[scorer]));
   }
+  bool shared() const { return least_batch_items > 0; }
 
   std::array<Compute, kMaxScorers> item{};
   // A request's part of a call, and a call that it has to itself.
   std::array<Compute, kMaxScorers> call{};
   std::array<Compute, kMaxScorers> full_call{};
-  // The most that a call holds; 0 for any number.
-  int batch_items = 0;
+  // The most that a shared call holds, and the least of those. All are 0 where calls are not shared.
+  std::array<int, kMaxScorers> batch_items{};
+  int least_batch_items = 0;
 };
 
 }  // namespace tariff

@@ -24,6 +24,7 @@ struct Workload {
 
   // Whether the job's ready items can be taken. If not, its work has ended.
   bool Open(Job& job) const;
+  int BatchItems(ScorerKey scorer) const { return paces.BatchItems(scorer, lanes.batch_items()); }
 };
 
 // Both start calls on the idle lanes, and return when to try again if no call ends before.

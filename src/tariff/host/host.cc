@@ -228,7 +228,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Ranker& ranker_;
   Ledger* ledger_;
   Scheduler scheduler_;
-  ProductShelf shelf_{scheduler_, self().resumes()};
+  ProductShelf shelf_{scheduler_, ranker_, self().resumes()};
   Runs runs_;
   // For the ranker. It keeps its memory from one request to the next.
   v1::RankRequest request_;

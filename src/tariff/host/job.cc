@@ -180,7 +180,7 @@ void Job::SplitAtDepths() {
 void Job::LimitCalls(int batch_items, const Pace& pace) {
   // Lanes that share calls plan them by stages, and cannot skip a baseline.
   if (one_call()) Stop(v1::Explanation::PLACEMENT);
-  costs_.LimitCalls(batch_items);
+  costs_.LimitCalls(batch_items, pace);
   Reprice(pace);
 }
 

@@ -11,11 +11,13 @@ namespace {
 
 constexpr Duration kNewsLasts = 4 * kBeatPeriod;
 
-std::vector<int> FewestCallsFilled(const Catalog& catalog, int batch_items) {
+std::vector<int> FewestCallsFilled(const Catalog& catalog, const Pace& pace, int batch_items) {
   std::vector<int> fewest(catalog.scorer_count(), std::numeric_limits<int>::max());
   for (const Depth& depth : catalog.depths()) {
-    for (const Stage& stage : depth.stages)
-      fewest[stage.scorer] = std::min(fewest[stage.scorer], CallsFilled(stage.items, batch_items));
+    for (const auto [scorer, items] : depth.stages) {
+      const int filled = CallsFilled(items, pace.BatchItems(pace.keys()[scorer], batch_items));
+      fewest[scorer] = std::min(fewest[scorer], filled);
+    }
   }
   std::ranges::replace(fewest, std::numeric_limits<int>::max(), 0);
   return fewest;
@@ -76,7 +78,9 @@ void ProductShelf::Stock(Time now, Product& product) {
   for (int scorer = 0; hardware_ && scorer < catalog.scorer_count(); ++scorer)
     speeds[scorer] = product.pipeline->Speed(*hardware_, scorer);
   product.pace->Adopt(now, catalog, speeds);
-  product.calls_filled = FewestCallsFilled(catalog, scheduler_.lanes().batch_items());
+  for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer)
+    product.pace->LimitCalls(product.pace->keys()[scorer], ranker_.BatchItemsOf(catalog, scorer));
+  product.calls_filled = FewestCallsFilled(catalog, *product.pace, scheduler_.lanes().batch_items());
 }
 
 void ProductShelf::Describe(Time now, const Product* found, frame::HostLoad& load) const {

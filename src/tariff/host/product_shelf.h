@@ -34,8 +34,9 @@ class ProductShelf {
     Latencies latencies{};
   };
 
-  // `scheduler` outlives it.
-  ProductShelf(Scheduler& scheduler, bool resumes) : scheduler_(scheduler), resumes_(resumes) {}
+  // `scheduler` and `ranker` outlive it.
+  ProductShelf(Scheduler& scheduler, const Ranker& ranker, bool resumes)
+      : scheduler_(scheduler), ranker_(ranker), resumes_(resumes) {}
 
   // `state` lasts until the next call.
   void Adopt(Time now, const Snapshot& state, std::string_view hardware, const Inventory& inventory);
@@ -61,6 +62,7 @@ class ProductShelf {
   void NextTurn(Time now);
 
   Scheduler& scheduler_;
+  const Ranker& ranker_;
   bool resumes_;
   Inventory inventory_;
   std::optional<int> hardware_;

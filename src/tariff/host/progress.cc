@@ -18,7 +18,7 @@ void Progress::SplitAt(int position) {
 inline Compute Progress::Plus(Compute before, int scorer, int items, const Costs& costs) const {
   if (items <= 0) return before;
   before += costs.call[scorer] + costs.item[scorer] * static_cast<float>(items);
-  return costs.batch_items > 0 && items > costs.batch_items && !listwise_[scorer]
+  return costs.shared() && items > costs.batch_items[scorer] && !listwise_[scorer]
              ? before + costs.FullCalls(scorer, items)
              : before;
 }
@@ -26,7 +26,7 @@ inline Compute Progress::Plus(Compute before, int scorer, int items, const Costs
 inline Compute Progress::SplitCalls(Stage first, const Costs& costs) const {
   Compute cost;
   // A shared call takes the pieces together.
-  if (splits_.empty() || costs.batch_items > 0 || listwise_[first.scorer]) return cost;
+  if (splits_.empty() || costs.shared() || listwise_[first.scorer]) return cost;
   const int taken = open_ < 0 ? 0 : path_.front().items;
   for (const int split : splits_) {
     if (split > taken && split < first.items) cost += costs.call[first.scorer];
@@ -75,7 +75,7 @@ void Progress::RemainingOfAll(const Catalog& catalog, const Costs& costs, DepthC
     }
     remaining[number] = Plus(before, stage.scorer, items, costs).amount;
   }
-  const int most_in_a_call = costs.batch_items > 0 ? costs.batch_items : std::numeric_limits<int>::max();
+  const int most_in_a_call = costs.shared() ? costs.least_batch_items : std::numeric_limits<int>::max();
   for (; node != end; ++node) {
     const auto [scorer, items] = node->stage;
     const Compute before{remaining[node->parent]};

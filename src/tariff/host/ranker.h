@@ -131,6 +131,8 @@ class Ranker {
   virtual bool CallsAreCostly() const { return BatchItems() > 0; }
   // The most items in a call that requests share. With 0, each call holds one slice.
   virtual int BatchItems() const { return 0; }
+  // A lower limit for one of the catalog's scorers, or 0. It may change only with the policy.
+  virtual int BatchItemsOf(const Catalog& /*catalog*/, int /*scorer*/) const noexcept { return 0; }
   // Scores slices that all have the same scorer, and leaves them in their order. Lanes call it, perhaps
   // several at once.
   virtual void ScoreTogether(std::span<Slice> slices) {

@@ -112,7 +112,7 @@ class Filling {
         call_(work.lanes.Prepare(permit, queue.scorer)),
         room_(permit.items),
         most_bound_{Millis(permit.bound) + queue.fixed.amount},
-        places_(static_cast<int>(std::clamp<double>(permit.places, 1, work.lanes.batch_items()))) {
+        places_(static_cast<int>(std::clamp<double>(permit.places, 1, work.BatchItems(queue.scorer)))) {
     call_.bound = call_.expected = FromMillis(queue.fixed.amount);
     call_.requests = 0;
   }
@@ -373,8 +373,8 @@ Time Planner::StartCallsOfMany() {
     const Queues& first = *std::ranges::min_element(survey, {}, baselines_start_by);
     const Queue& baselines = first.baselines;
     const Job* pressed = Pressed();
-    const bool thin =
-        fullest.cost < fullest.fixed * kThin && fullest.calls < 1 && fullest.items < lanes_.batch_items();
+    const bool thin = fullest.cost < fullest.fixed * kThin && fullest.calls < 1 &&
+                      fullest.items < work_.BatchItems(fullest.scorer);
     const Time wait_until = std::min(lanes_.RestedAt(now_), StartBy(survey));
     if (thin && pressed == nullptr && wait_until > now_ + kLeastWait) return wait_until;
 

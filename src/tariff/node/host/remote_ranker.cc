@@ -51,6 +51,11 @@ bool Overlap(std::string_view first, std::string_view second, std::string_view o
   return meet(product(first), product(second)) && meet(scorer(first), scorer(second));
 }
 
+bool Lists(const v1::DescribeResponse& ranker, std::string_view name, std::string_view product) {
+  return std::ranges::any_of(ranker.scorers(),
+                             [&](const std::string& own) { return Overlap(own, name, product); });
+}
+
 absl::StatusOr<Inventory> InventoryOf(const google::protobuf::RepeatedPtrField<std::string>& names,
                                       std::string_view product) {
   return Inventory::Parse(std::vector<std::string>(names.begin(), names.end()), product);
@@ -66,9 +71,12 @@ std::string Flaw(const v1::DescribeResponse& ranker, std::string_view product) {
       return ": " + std::string(listed.message());
   }
   for (const std::string& name : ranker.listwise_scorers()) {
-    if (std::ranges::none_of(ranker.scorers(),
-                             [&](const std::string& own) { return Overlap(own, name, product); }))
-      return " lacks its listwise scorer " + name;
+    if (!Lists(ranker, name, product)) return " lacks its listwise scorer " + name;
+  }
+  for (const auto& [name, items] : ranker.scorer_batch_items()) {
+    if (!Lists(ranker, name, product)) return " lacks the scorer " + name + " of its scorer_batch_items";
+    if (items == 0 || items > ranker.batch_items())
+      return " must give the scorer " + name + " from 1 to batch_items in scorer_batch_items";
   }
   if (!WeightsFit(ranker.rank_weights(), ranker.answer_items()))
     return " must have no rank_weights, or a positive one for each of its answer_items";
@@ -332,7 +340,7 @@ std::string NewlyListwise(const v1::DescribeResponse& first, const v1::DescribeR
 }
 
 RemoteRanker::RemoteRanker(v1::DescribeResponse description, std::string_view product)
-    : description_(std::move(description)) {
+    : description_(std::move(description)), product_(product) {
   absl::StatusOr<Inventory> listwise = InventoryOf(description_.listwise_scorers(), product);
   if (listwise.ok() && !description_.listwise_scorers().empty()) listwise_ = *std::move(listwise);
 }
@@ -362,6 +370,15 @@ absl::StatusOr<RemoteRanker> RemoteRanker::Describe(const std::string& address, 
 
 std::vector<std::string> RemoteRanker::Scorers() const {
   return {description_.scorers().begin(), description_.scorers().end()};
+}
+
+int RemoteRanker::BatchItemsOf(const Catalog& catalog, int scorer) const noexcept {
+  const std::string own = catalog.product() + "/" + catalog.scorers()[scorer].name;
+  uint32_t lowest = description_.batch_items();
+  for (const auto& [name, items] : description_.scorer_batch_items()) {
+    if (Overlap(name, own, product_)) lowest = std::min(lowest, items);
+  }
+  return static_cast<int>(lowest);
 }
 
 absl::StatusOr<std::unique_ptr<Ranking>> RemoteRanker::Begin(const v1::RankRequest& request,

@@ -100,11 +100,13 @@ class RemoteRanker final : public Ranker {
   const v1::DescribeResponse& description() const { return description_; }
   std::vector<std::string> Scorers() const override;
   bool Resumes() const noexcept override { return !description_.whole_requests(); }
+  int BatchItemsOf(const Catalog& catalog, int scorer) const noexcept override;
   absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
                                                  const Catalog& catalog) override;
 
  private:
   v1::DescribeResponse description_;
+  std::string product_;
   std::optional<Inventory> listwise_;
   // A ranker may serve several hosts, and outlive them.
   uint64_t next_key_ = SeedOrRandom(0);

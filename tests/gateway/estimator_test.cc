@@ -25,6 +25,30 @@ TEST(Estimator, WithoutAModelEachRequestKeepsItsOwnValue) {
   }
 }
 
+TEST(Estimator, MeasuresLittleOfASurgeAndAllOfAModestLoad) {
+  const wire::Policy policy = LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value();
+  const SnapshotPtr snapshot = Snapshot::Make(FirstState(policy)).value();
+  // In the quarter of a second before a gateway's next tick.
+  const auto measured = [&](int requests) {
+    Estimator estimator(nullptr);
+    estimator.Adopt(snapshot);
+    const Time start{std::chrono::seconds(100)};
+    wire::Guidance guidance;
+    guidance.set_layout(snapshot->pipelines().first().catalog().layout());
+    guidance.set_answer_share(1);
+    Observer& observer = estimator.observer();
+    observer.OnGuidance(start, std::move(guidance));
+    int count = 0;
+    for (int request = 0; request < requests; ++request) {
+      observer.OnArrival(start + FromMillis(250) * request / requests);
+      count += observer.Draw(/*rare=*/false) ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_EQ(measured(1000), 1000);
+  EXPECT_NEAR(measured(15'000), 1200, 200);
+}
+
 class WithoutQualities : public testing::Test {
  protected:
   WithoutQualities() {

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "host/scheduler_rig.h"
+#include "tariff/economy/random.h"
 
 namespace tariff {
 namespace {
@@ -52,6 +53,12 @@ class DenseHost : public SchedulerRig {
   }
   void OnGrant(const Grant& grant) override { grants_.push_back(grant); }
 
+  void OnAnswer(Time now, Job& job, bool provisional) override {
+    provisionals_ += provisional ? 1 : 0;
+    SchedulerRig::OnAnswer(now, job, provisional);
+  }
+
+  int provisionals_ = 0;
   std::vector<Grant> grants_;
 };
 
@@ -132,6 +139,43 @@ TEST_F(DenseHost, FindsThatItHasTurnedSlowWithinMilliseconds) {
     RunFor(FromMillis(1));
   }
   EXPECT_GT(pace().Of(pace().keys()[pipeline().catalog().FindScorer("light").value_or(0)]), 3);
+}
+
+TEST_F(DenseHost, SendsABaselineAheadOnlyIfTheFinalAnswerIsSlow) {
+  Load(8);
+  for (const auto& [heavy_us, ahead] : {std::pair{700, 0}, {8000, 1}}) {
+    item_us_["heavy"] = heavy_us;
+    provisionals_ = 0;
+    const uint64_t deep = Admit(Wanting("deep"));
+    for (int ms = 0; ms < 150; ++ms) {
+      for (int request = 0; request < 8; ++request) Admit([](frame::Work& work) { work.bid.value = 0; });
+      RunFor(FromMillis(1));
+    }
+    EXPECT_EQ(outcomes_[deep], "deep");
+    EXPECT_EQ(provisionals_, ahead);
+  }
+}
+
+TEST_F(DenseHost, KeepsItsQueueShortAndItsLanesBusy) {
+  item_us_["light"] = 5;
+  scheduler_->SetCellPrice({1}, 1);
+  Random random(1);
+  size_t longest = 0;
+  for (int ms = 0; ms < 1500; ++ms) {
+    if (ms == 1000) grants_.clear();
+    for (int request = 0; request < 10; ++request) {
+      Admit([&](frame::Work& work) {
+        Wanting("wide")(work);
+        work.bid.value = 0.4F * static_cast<float>(random.Uniform());
+      });
+    }
+    RunFor(FromMillis(1));
+    if (ms >= 1000) longest = std::max(longest, scheduler_->size());
+  }
+  Duration spent{};
+  for (const Grant& grant : grants_) spent += grant.duration;
+  EXPECT_LT(longest, 300);
+  EXPECT_GT(Millis(spent), 0.98 * 500 * kLanes);
 }
 
 }  // namespace

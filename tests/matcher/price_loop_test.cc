@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <numeric>
 
 namespace tariff {
@@ -36,6 +37,30 @@ TEST(PriceLoop, ClassesStayInTheRatioOfTheirSpeedsWhileBaselinesSwampTheCell) {
     loop.Advance(now, pools, FromMillis(180));
   }
   EXPECT_NEAR(loop.price(1) / loop.price(0), 2, 0.01);
+}
+
+TEST(PriceLoop, AFloodRaisesAnIdlePriceAtOnceButStrandedCopiesDoNot) {
+  const auto price_after_ten_ms = [](bool copies) {
+    const std::vector<PoolView> pools = {{.hardware = "any",
+                                          .hosts = {{.rate = 10, .lanes = 10, .usable = true}},
+                                          .deadline = FromMillis(50),
+                                          .baseline_pace = 1,
+                                          .published = {1},
+                                          .floor = {}}};
+    PriceLoop loop;
+    AdoptAll(loop, pools);
+    loop.Seed(pools, {1});
+    const std::array costs{Compute{}, Compute{1}};
+    const std::array worths{Worth{}, Worth{20}};
+    const Time start{std::chrono::seconds(100)};
+    for (Time now = start; now < start + FromMillis(10); now += Duration(20)) {
+      loop.Advance(now, pools, FromMillis(50), copies);
+      loop.OnSample(0, Compute{0.1F}, ConcaveHull(worths, costs, 0b11, Worth{}));
+    }
+    return loop.price(0).amount;
+  };
+  EXPECT_GT(price_after_ten_ms(false), 5);
+  EXPECT_LE(price_after_ten_ms(true), 4);
 }
 
 TEST(PriceLoop, HalfAShortDeadlineOfBacklogRaisesThePrice) {

@@ -184,12 +184,14 @@ void CellMap::FindOwn() {
   double rate = 0;
   double size = 0;
   double own_size = 0;
+  int matchers = 0;
   for (float before = 0; const Cell& cell : cells) {
     const float weight = cell.cumulative_weight - std::exchange(before, cell.cumulative_weight);
     if (cell.active == nullptr) continue;
     const double leaned = cell.capacity() * cell.lean.latest();
     rate += cell.active->beat.cell().turnout();
     size += leaned;
+    ++matchers;
     if (cell.active != cell.matchers[0] || cell.active->address != own_address_ || !cell.steady) continue;
     own_ = cell.active;
     own_size = leaned;
@@ -197,6 +199,7 @@ void CellMap::FindOwn() {
   }
   if (own_ == nullptr) return;
   load.fair = rate * own_size / size;
+  load.matchers = matchers;
   keeping_.Follow(now_, load);
 }
 

@@ -333,6 +333,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, frame:
   if (ticket.step != 0) work.bid.study.Edit().set_step(ticket.step);
   work.request = std::move(asked.request);
   Estimator& estimator = estimators_.Of(call.product);
+  estimator.observer().OnArrival(now);
   if (const absl::Status estimated = estimator.Estimate(work, caller); !estimated.ok()) {
     return calls_.Reject(now, call, AsCause(estimated.message()));
   }

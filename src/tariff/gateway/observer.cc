@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kLongestTick = std::chrono::seconds(5);
 // A second. The learner asks the whole fleet for half as many, but learns of a surge only seconds later.
 constexpr double kMostSamples = 4000;
+// Times that. Less may be a burst, and can wait for the next tick.
+constexpr double kSurge = 3;
+// Requests that were read together may have come over so long.
+constexpr Duration kLongestTurn = FromMillis(2);
 constexpr Duration kFresh = FromMillis(600);
 
 bool Sound(const wire::Guidance& guidance, const Catalog& catalog) {
@@ -157,6 +161,12 @@ bool Observer::OnGuidance(Time now, wire::Guidance&& guidance) {
     guided_at_ = now;
   }
   return newer;
+}
+
+void Observer::NoticeSurge(Time now) {
+  const Duration elapsed = std::clamp(now - std::exchange(counted_at_, now), kLongestTurn, kLongestTick);
+  const double rate = kSurgeRequests / Seconds(elapsed);
+  if (rate * AnswerShare() > kSurge * kMostSamples) affordable_ = static_cast<float>(kMostSamples / rate);
 }
 
 double Observer::TakeRate(Time now) {

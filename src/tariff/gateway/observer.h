@@ -40,6 +40,11 @@ class Observer {
     if (work.bid.blind) return counts().set_blind(counts().blind() + 1);
     if (!catalog().states_quality()) supplied_.Add(work.bid.gain, offered);
   }
+  // For each request. A surge must not be sampled at the old share until the next tick, since it would then
+  // fill the threads on its way.
+  void OnArrival(Time now) {
+    if (++arrivals_ % kSurgeRequests == 0) NoticeSurge(now);
+  }
   // Whether the answer is to be measured. A `rare` one, whose depth is not the market's, is more likely to
   // be.
   bool Draw(bool rare) {
@@ -61,6 +66,9 @@ class Observer {
   uint64_t dropped() const { return outbox_.dropped(); }
 
  private:
+  static constexpr uint32_t kSurgeRequests = 128;
+
+  void NoticeSurge(Time now);
   const Catalog& catalog() const { return pipeline_->catalog(); }
   float AnswerShare() const { return std::min(guidance_->answer_share(), affordable_); }
   std::optional<int> DepthOf(const frame::Work& work, const frame::Answer& answer) const;
@@ -84,6 +92,9 @@ class Observer {
   uint64_t drawn_ = 0;
   Time ticked_at_ = kLongAgo;
   float affordable_ = 1;
+  // When `arrivals_` was last a multiple of kSurgeRequests.
+  uint32_t arrivals_ = 0;
+  Time counted_at_ = kLongAgo;
   // The learner's clock, which outlasts its guidance: as last heard, and as of the last tick.
   uint64_t heard_clock_ = 0;
   Time clock_heard_at_;

@@ -19,10 +19,12 @@ class OwnMatcher {
     double fair = 0;
     // Its share of what this gateway sends by capacity.
     double drawn = 0;
+    // The region's matchers that take work.
+    int matchers = 1;
   };
 
   bool Keeps() {
-    ++offered_;
+    if (++offered_ == kMany && !measured_) share_ = guess_;
     const bool keeps = picks_.Next() < share_;
     kept_ += keeps ? 1 : 0;
     return keeps;
@@ -30,12 +32,15 @@ class OwnMatcher {
   uint64_t kept() const { return kept_; }
 
   void Follow(Time now, const Load& load) {
+    guess_ = ShareFor(load.drawn * load.matchers, load);
     if (now < since_ + kStep) return;
+    const bool many = offered_ >= kMany;
     const double offered = std::exchange(offered_, 0) / Seconds(now - std::exchange(since_, now));
-    if (offered <= 0 || load.fair <= 0) return;
+    if (offered > kLeap * std::exchange(last_offered_, offered) && many) stale_until_ = now + kLoadsLag;
+    if (offered <= 0 || load.fair <= 0 || now < stale_until_) return;
+    measured_ = true;
     quota_ = std::clamp(quota_ + kGain * (kTolerance - load.rate / load.fair), 0.0, kMostQuota);
-    const double wanted = quota_ * load.fair / offered;
-    share_ = wanted >= 1 ? 1 : wanted > load.drawn ? (wanted - load.drawn) / (1 - load.drawn) : 0;
+    share_ = ShareFor(quota_ * load.fair / offered, load);
   }
 
  private:
@@ -46,12 +51,29 @@ class OwnMatcher {
   static constexpr double kTolerance = 1.04;
   static constexpr double kMostQuota = 1.2;
 
+  // With fewer requests in a step, a hop costs too little to guess for.
+  static constexpr int kMany = 256;
+  // After its own rate has risen so many times in a step, the matchers' loads are too low for this long.
+  // Going by them would send most work the costly way, just when the thread has least to spare.
+  static constexpr double kLeap = 1.5;
+  static constexpr Duration kLoadsLag = FromMillis(600);
+
+  // So that `wanted` of its work goes to that matcher in all.
+  static double ShareFor(double wanted, const Load& load) {
+    return wanted >= 1 ? 1 : wanted > load.drawn ? (wanted - load.drawn) / (1 - load.drawn) : 0;
+  }
+
   EvenSequence picks_{0};
   // What this gateway may send it, as a multiple of its fair load. Other gateways send it some too.
   double quota_ = 1;
   double share_ = 0;
+  // The share that is right if each matcher has a gateway as busy as this one.
+  double guess_ = 0;
   Time since_ = kLongAgo;
   int offered_ = 0;
+  double last_offered_ = 0;
+  Time stale_until_ = kLongAgo;
+  bool measured_ = false;
   uint64_t kept_ = 0;
 };
 

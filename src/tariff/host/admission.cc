@@ -26,6 +26,14 @@ float Faded(float baseline_load, Duration idle) {
   return baseline_load * std::exp(-static_cast<float>(Seconds(idle)) / kBaselineMemorySeconds);
 }
 
+// The mean load takes tens of milliseconds to show that a host has become dense. A long and young queue
+// shows it at once.
+bool Flooded(Time now, std::span<Job* const> jobs) {
+  constexpr size_t kLeastJobs = 128;
+  return jobs.size() >= kLeastJobs &&
+         static_cast<float>(jobs.size()) > kDenseRequests * Millis(now - jobs.front()->arrived());
+}
+
 // To the next job of a pass over the queue. The first host of a handoff has its place by the end of its own
 // part, so the `room` that was found for one baseline may be too much for the next.
 void MoveOn(const Job& next, Time& by, Compute& room) {
@@ -148,9 +156,9 @@ void Scheduler::Admit(Time now, JobPtr owned, bool may_bounce, bool trial) {
   ProbeStaleScorers(now, job);
   const float load = Faded(baseline_load_, now - baseline_at_);
   busy_ = load * Millis(WritePeriod(deadline_)) > kBusyRequests * typical_baseline_.amount;
-  dense_ = busy_ && load > kDenseRequests * typical_baseline_.amount;
+  dense_ = busy_ && (load > kDenseRequests * typical_baseline_.amount || Flooded(now, jobs_.all()));
   jobs_.UseRunningSums(busy_);
-  job.Arrive(now, busy_, brevity_);
+  job.Arrive(now, busy_, dense_, brevity_);
   jobs_.Add(std::move(owned));
   if (const std::optional<Ledger::Refusal> why = Misfit(now, job, may_bounce)) {
     Refuse(now, job, *why);

@@ -107,10 +107,10 @@ class Job final : public Pooled {
   JobPtr Share() { return JobPtr(this); }
   bool queued() const { return listing_.tally != nullptr; }
   // A `busy` host has several requests in each period of writes.
-  void Arrive(Time now, bool busy, float brevity) {
+  void Arrive(Time now, bool busy, bool dense, float brevity) {
     arrived_ = now;
     if (one_call()) plan_by_ = now + OneCallWithin(due_ - now, catalog().second_calls());
-    write_times_ = {now, baseline_due(), pipeline_.deadline(), busy, brevity};
+    write_times_ = {now, baseline_due(), pipeline_.deadline(), busy, dense, brevity};
   }
   const WriteTimes& write_times() const { return write_times_; }
   Time arrived() const { return arrived_; }

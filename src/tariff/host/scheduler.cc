@@ -23,6 +23,10 @@ constexpr int kMostSolutionsADeadline = 50;
 // fill its thread, and leave requests unread.
 constexpr Duration kLeastForEachJob{8};
 constexpr int kFewestSolutionsADeadline = 4;
+// So many jobs, or so many for each lane, keep a dense host busy. Its usual backlog would be a thousand,
+// which do not fit in the processor's cache, and wait so long that each sends its baseline ahead.
+constexpr int kAmpleJobs = 80;
+constexpr int kAmpleJobsALane = 6;
 // Lanes are short of cores if their work takes this many times as long as the allowance would make it.
 constexpr float kShortOfCores = 1.1F;
 // After this long without a baseline, the cost of the last ones says nothing of the next.
@@ -171,7 +175,12 @@ Compute Scheduler::RoomFor(Time now, Job& job, Compute committed) {
 Knapsack::Terms Scheduler::TermsAt(Time now, Compute committed) const {
   const float rate = std::min(outlook_.allowance, outlook_.duty) * static_cast<float>(lanes_.count());
   const Price floor = std::max(floor_, now < former_until_ ? former_floor_ : Price{});
-  return {cell_price_, floor, committed + Owed(now), Compute{horizon_ * Millis(deadline_) * rate + 1e-3F}};
+  // Past ample jobs, what it buys counts for more, and what it owes as before. Shared calls need a queue.
+  const auto ample = static_cast<float>(std::max(kAmpleJobs, kAmpleJobsALane * lanes_.count()));
+  const bool shortens = dense_ && lanes_.batch_items() == 0;
+  const float scale = shortens ? ample / std::max(static_cast<float>(jobs_.size()), ample) : 1;
+  return {cell_price_, floor, (committed + Owed(now)) * scale,
+          Compute{horizon_ * Millis(deadline_) * rate * scale + 1e-3F}};
 }
 
 bool Scheduler::Aim(Job& job, const Knapsack::Choice& choice) {
@@ -289,16 +298,20 @@ void Scheduler::Send(Time now) {
   sending_.clear();
   send_at_ = kNever;
   std::ranges::sort(unanswered_, {}, &Job::rank);
+  size_t kept = 0;
   for (Job* job : unanswered_) {
     if (!job->queued() || job->answered()) continue;
-    if (Conclude(now, *job, true)) {
+    if (const WriteTimes& times = job->write_times(); times.awaits_final && now < times.baseline_by) {
+      send_at_ = std::min(send_at_, NextWrite(times.baseline_by, *job));
+      unanswered_[kept++] = job;
+    } else if (Conclude(now, *job, true)) {
       listener_.OnAnswer(now, *job, true);
     } else {
       ++write_;
       Leave(now, *job);
     }
   }
-  unanswered_.clear();
+  unanswered_.resize(kept);
 }
 
 void Scheduler::Cancel(Time now, const Job::Origin& origin) {

@@ -19,17 +19,23 @@ struct WriteTimes {
   WriteTimes() = default;
   // A `busy` host has several requests in each period of writes. `deadline` is the product's.
   // `brevity` is as in Network.
-  WriteTimes(Time arrived, Time baseline_due, Duration deadline, bool busy, float brevity)
+  WriteTimes(Time arrived, Time baseline_due, Duration deadline, bool busy, bool dense, float brevity)
       : pulse(Rhythm::For(deadline).pulse),
         period(busy ? WritePeriod(deadline, brevity) : Duration::zero()),
         young(baseline_due - arrived >= deadline * 3 / 5),
-        baseline_by(young ? arrived + pulse : arrived) {}
+        awaits_final(dense && young && (baseline_due - arrived) / 8 > pulse),
+        baseline_by(young ? arrived + pulse : arrived) {
+    if (awaits_final) baseline_by = arrived + std::min((baseline_due - arrived) / 8, 2 * pulse);
+  }
 
   Duration pulse{};
   // 0 unless the host is busy.
   Duration period{};
   // With less time it came from afar or is a retry, and someone may be about to give up on it.
   bool young = false;
+  // Its baseline joins no earlier write. A dense host's routers would feel each further reply. With little
+  // time, the matcher would hedge first.
+  bool awaits_final = false;
   // Until then its baseline need not be sent: its final answer may be ready by then, or another answer whose
   // write it can share.
   Time baseline_by;

@@ -1,6 +1,7 @@
 #include "tariff/matcher/price_loop.h"
 
 #include <cmath>
+#include <tuple>
 #include <utility>
 
 #include "tariff/economy/congestion.h"
@@ -27,6 +28,11 @@ constexpr float kIdlingHaste = 3;
 constexpr float kQuietFall = 0.01F;
 constexpr float kWidestSpread = 300;
 constexpr Duration kIdle = std::chrono::seconds(2);
+// A flood is so many first attempts, and so many a millisecond, with few copies among them. A deadline of it
+// at too low a price would fill the hosts' threads.
+constexpr float kLeastFlood = 128;
+constexpr float kFloodRate = 10;
+constexpr float kFewCopies = 0.1F;
 
 struct Load {
   float lanes = 0;
@@ -93,8 +99,9 @@ float PriceLoop::CommonMove(Time now, float lanes, float deadlines, bool recover
   return std::clamp(wanted, range->low / 2, range->high * 2) / level_;
 }
 
-void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration deadline) {
+void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration deadline, bool copy) {
   clearing_.OnArrival(now, FromMillis(kRateSpan * Millis(deadline)));
+  ++(copy ? copies_ : firsts_);
   const Duration elapsed = now - at_;
   if (!seeded_ || Millis(elapsed) < kStep * Millis(deadline)) return;
   const bool first = std::exchange(at_, now) == kLongAgo;
@@ -142,8 +149,10 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
   float move =
       quiet ? kQuietFall : CommonMove(now, cell.lanes, deadlines, now < swamped_at_ + kWindow && starved_);
   // A matcher that takes over gets the stranded requests all at once, and they are no sign of more traffic.
-  if (elapsed > kIdle) took_over_at_ = now;
-  if (now - took_over_at_ < deadline) move = std::min(move, 1.F);
+  if (elapsed > kIdle) std::tie(took_over_at_, firsts_, copies_) = std::tuple(now, 0, 0);
+  const bool flooded = firsts_ >= std::max(kLeastFlood, kFloodRate * Millis(now - took_over_at_)) &&
+                       copies_ < kFewCopies * firsts_;
+  if (now - took_over_at_ < deadline && !flooded) move = std::min(move, 1.F);
   const bool swamped = cell.baseline_wait_ms > kSwamped * Millis(deadline) * cell.lanes;
   // Where no depth fits, no price shortens a backlog of baselines, and nothing else would stop the drift.
   if (deciding_ <= Price{} || clearing_.Range()) deciding_ = level_;

@@ -21,8 +21,9 @@ class PriceLoop {
              bool choices_changed);
   // Gives unpriced pools a first price. `hint` is the right order of magnitude.
   void Seed(std::span<const PoolView> pools, Price hint);
-  // Call once for every request, with all of the matcher's hosts. `deadline` is the fleet's.
-  void Advance(Time now, std::span<const PoolView> pools, Duration deadline);
+  // Call once for every request, with all of the matcher's hosts. `deadline` is the fleet's. A `copy` was
+  // sent elsewhere first.
+  void Advance(Time now, std::span<const PoolView> pools, Duration deadline, bool copy = false);
   void OnMatch(Time now, int pool) { pools_[pool].matched_at = now; }
   // What a request would buy, in lane time of the pool that it went to. Returns the sample's number, or 0.
   uint32_t OnSample(int pool, Compute baseline, const Hull& steps);
@@ -58,6 +59,9 @@ class PriceLoop {
   bool seeded_ = false;
   Time at_ = kLongAgo;
   Time took_over_at_ = kLongAgo;
+  // Requests since then. Only small counts matter, so rounding does not.
+  float firsts_ = 0;
+  float copies_ = 0;
   Time swamped_at_ = kLongAgo;
 };
 

@@ -323,7 +323,7 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   // Work has a horizon once it has been sent to a host. It is then no more demand, and is shown only the
   // hosts that it may still try.
   const bool again = work.terms.horizon > 0;
-  if (!again) loop_->Advance(now, pools, deadline_);
+  if (!again) loop_->Advance(now, pools, deadline_, work.attempt.retry);
   // A judge's stage follows the depth on the same host.
   hands_off_ = product.gains_by_handoff && !work.bid.study->judge();
   keyed_ = false;

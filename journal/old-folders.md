@@ -56,6 +56,7 @@ The ways out existed before: start the lost name with an empty folder, or run `t
 | find | fix |
 | --- | --- |
 | No old folder was needed to lower a host's version. A minority that had missed a change answered reads from the old store, since it had long released that version. | The second point above. |
+| Nor was an old store. A majority could move to another store while one member was cut off, and that one answered reads from the former store, which is complete for good. In the simulator a rebooted host then served without a change. | A process that has never found its store whole refills it only once every member uses that store. `test_in_a_move_only*` needed a change with one member left behind, which may be cut off at any moment. It now moves all, and then moves one back, with the same checks. |
 | A coordinator that had yet to open its folder counted as holding nothing, for a refill. So did one whose folder was read-only, for a colleague with an empty one. | Its beat always states what the folder holds, and such a beat counts for nothing. |
 | Release 0.5.0 releases what a colleague merely holds, so upgraded coordinators with full folders were wrong to say that they had not voted. | A beat to 0.5.0 counts as a vote for the sender's version. It also states what is saved, so that 0.5.0 acknowledges no more than that. |
 

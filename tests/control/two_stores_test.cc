@@ -147,5 +147,26 @@ TEST_P(TwoStores, ThatLookAlikeLoseNoChangeEither) {
   EXPECT_TRUE(std::ranges::includes(stored, acknowledged_));
 }
 
+// It answers reads from the old store, so a host that reboots beside it would go back.
+TEST_P(TwoStores, AMoveWaitsForACoordinatorThatIsCutOff) {
+  const auto& nodes = run_.fleet().layout().nodes;
+  std::set<NodeId> apart;
+  Cut([&](NodeId a, NodeId b) {
+    return apart.contains(a) && !apart.contains(b) && b < std::ssize(nodes) && !Is(b, Kind::kStore);
+  });
+  for (const int index : {1, 2, 3, 4}) {
+    Restart({coordinators_[index]});
+    if (index == 3) apart.insert(coordinators_[0]);
+    RunFor(4s);
+  }
+  EXPECT_EQ(second, nullptr);
+  apart.clear();
+  RunFor(4s);
+  EXPECT_EQ(second, nullptr);
+  Restart({coordinators_[0]});
+  RunFor(5s);
+  EXPECT_NE(SetBudget(0.5), 0);
+}
+
 }  // namespace
 }  // namespace tariff

@@ -151,11 +151,22 @@ def test_in_a_move_only_the_store_with_every_change_is_saved_and_no_restore_is_a
         fleet.await_log("new", "ready\n")
         start_of_three(fleet, 0, 1, 2)
         fleet.tariff("budget", 0.8, "--timeout", 60)
-        fleet.store, file = new, tmp_path / "b.db"
-        for number, (whole, lacking) in enumerate([(old, new), (new, old)]):
+        file = tmp_path / "b.db"
+
+        def move(number, store):
+            fleet.store = store
             fleet.stop(f"c{number}")
             start_of_three(fleet, number)
             fleet.await_log(f"c{number}", "ready\n")
+
+        for number, (whole, lacking) in enumerate([(old, new), (new, old)]):
+            move(number, new)
+            if whole == new:
+                # The refill waits for the last one, which then goes back to watch the old store.
+                move(2, new)
+                fleet.await_log("c2", "the coordinators that vote")
+                fleet.tariff("budget", 0.7, "--timeout", 60)
+                move(2, old)
             wait_for(lambda: fleet.run("price", "set", number + 1).returncode == 0, "a change")
             fleet.tariff("store", "backup", file, "--members", whole)
             saved = file.read_bytes()

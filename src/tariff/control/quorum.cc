@@ -174,6 +174,11 @@ absl::Status Quorum::CheckShared(Time now, uint64_t store) const {
                    " use different stores; give all coordinators the same --store and --store-prefix"));
 }
 
+bool Quorum::AllUse(Time now, uint64_t store) const {
+  return Count(Words(now), true, [&](const wire::Beat& word) { return word.store() == store; }) >=
+         members_.size();
+}
+
 void Quorum::OnVersion(Time now) {
   if (unreleased_.size() == kMostUnreleased) unreleased_.pop_front();
   unreleased_.push_back(mesh_.snapshot());

@@ -99,6 +99,7 @@ class Quorum {
   // Two stores would not order their writes. So this fails if a colleague uses another, unless a majority
   // uses this one.
   absl::Status CheckShared(Time now, uint64_t store) const;
+  bool AllUse(Time now, uint64_t store) const;
 
   const Members& members() const { return members_; }
   // How many members the fleet has, but for one.

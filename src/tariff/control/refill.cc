@@ -75,6 +75,8 @@ const std::string* Refill::SilentColleague() const {
 bool Refill::HasSeenTheNewest(Time now, const Snapshot& kept) const {
   // The store's own version is weighed too, so this replaces no more than an operator's change would.
   if (store_.LacksOnlyRival()) return quorum_.CanRelease(now);
+  // A member that is left on a former store would go on answering reads from that.
+  if (!store_.EverMatched() && !quorum_.AllUse(now, store_.Identity(now))) return false;
   using Assent = Quorum::Assent;
   const Time since = store_.behind_since();
   const Assent assent = quorum_.HoldsNewest(now, since, Highest(), kept);

@@ -163,6 +163,7 @@ void StoreLink::OnRead(Time now, const SnapshotPtr& stored, Version known,
       !lacks_known && !rivals_.empty() &&
       std::ranges::any_of(rivals, [&](const SnapshotPtr& rival) { return !Covers(*stored, *rival); });
   matched_ = !lacks_known && !lacks_only_rival_;
+  ever_matched_ = ever_matched_ || !lacks_known;
   behind_ = matched_ ? std::nullopt : std::optional(found_.number);
   behind_since_ = behind_ ? std::min(behind_since_, now) : kNever;
   if (stored && !conflicts) HandOver(now, stored);
@@ -251,7 +252,7 @@ void StoreLink::Write(Time now, VersionId expected, wire::State next, Store::Cal
   store_.Swap(expected, *made, [this, next = *made, done = std::move(done)](Time at, absl::Status status) {
     if (status.ok()) {
       reached_at_ = at;
-      matched_ = true;
+      matched_ = ever_matched_ = true;
       behind_.reset();
       behind_since_ = kNever;
       stored_fleet_ = next->state().fleet();

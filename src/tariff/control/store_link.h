@@ -86,6 +86,8 @@ class StoreLink {
   // later version is known. Or else the words with which the store denied its last read.
   const std::string& write_error() const { return denial_.empty() ? write_error_ : denial_; }
   bool EverReached() const { return reached_at_ != kLongAgo; }
+  // Whether this process has found the store not to be behind. If not, the fleet may be moving here.
+  bool EverMatched() const { return ever_matched_; }
   // Whether it has handed over any version. A bare restore is none.
   bool GaveAVersion() const { return seen_.number != Version{}; }
   // What the last read found, if it started after a version was known and still found less, another of
@@ -153,6 +155,7 @@ class StoreLink {
   Time answered_at_ = kLongAgo;
   // The last usable answer showed that the store was not behind. A call that fails leaves it as it is.
   bool matched_ = false;
+  bool ever_matched_ = false;
   SnapshotPtr known_;
   Version recalled_{};
   // The newest that it has handed over.

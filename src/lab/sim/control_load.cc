@@ -44,12 +44,16 @@ void ControlLoad::End(const Scenario& scenario, Fleet& fleet) {
     double of_versions = 0;
     double all = 0;
     double most = 0;
+    ControlMeter::Reading busiest;
     for (const Machine* router : routers) {
       const ControlMeter::Reading& reading = router->meter()->reading();
       of_versions += reading.version_bytes * each;
       all += (reading.version_bytes + reading.other_bytes) * each;
       most = std::max(most, (reading.version_bytes + reading.other_bytes) / seconds);
+      if (reading.seconds > busiest.seconds) busiest = reading;
     }
+    rates_["busiest_" + std::string(KindName(kind))] = {{"computing", busiest.seconds / seconds},
+                                                        {"longest_step_ms", 1e3 * busiest.longest_seconds}};
     rates_[std::string(KindName(kind)) + "_bytes_per_s"] = {
         {"mean", std::lround(all)}, {"of_versions", std::lround(of_versions)}, {"most", std::lround(most)}};
   }

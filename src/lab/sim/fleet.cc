@@ -48,7 +48,7 @@ Fleet::Fleet(const Scenario& scenario, FleetOptions options)
     room_.Equip(layout_.nodes[node], spec);
     if (layout_.nodes[node].region == scenario.tiebreaker_site()) spec.seed = layout_.nodes[node].seed;
     if (const Node& it = layout_.nodes[node]; options_.meter_control && it.kind < Node::Kind::kHost)
-      spec.meter = std::make_shared<ControlMeter>(/*timed=*/!it.IsRouter());
+      spec.meter = std::make_shared<ControlMeter>(/*timed=*/!it.IsRouter() || it.region == 0);
     AddBeside(node, std::move(spec));
     if (layout_.nodes[node].kind == Node::Kind::kHost)
       leases_.Watch(layout_.nodes[node], scenario.Weight(layout_.nodes[node].hardware),

@@ -4,7 +4,7 @@ Run as root from the root, on 12 idle cores; it takes about 4 minutes, in a netw
     PYTHONPATH=tests/e2e taskset -c 0-11 python3 bench/forwarding/ceiling.py [ROLE[:MODE[:PAYLOAD_BYTES]]...]
 
 ROLE is gateway, gateway1 to gateway8 (on 1, 2, 4 or 8 cores, of a machine with four times as many),
-matcher (5 hosts), matcher20, matcher100, host, proxy (`tariff proxy`), haproxy or direct
+router (a gateway and its matcher), matcher (5 hosts), matcher20, matcher100, host, proxy, haproxy or direct
 (no proxy, for latency). MODE is stream (the client library), unary (plain gRPC) or plain (a plain gRPC
 stream). Every hop has mutual TLS, but for the one to `tariff proxy`. The ceiling is the highest rate of
 Poisson arrivals at which --repeats runs in a row each have under 0.1% refused, and none late, failed or

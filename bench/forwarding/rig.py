@@ -36,6 +36,7 @@ def wide_gateway(count: int) -> Layout:
 LAYOUTS: dict[str, Layout] = {
     **{f"gateway{count}": wide_gateway(count) for count in (1, 2, 4, 8)},
     "gateway": (1, 3, 9, [0], [1, 2, 3], range(4, 9), [9, 10, 11]),
+    "router": (1, 1, 8, [0], [0], range(1, 9), [9, 10, 11]),
     "matcher": (3, 1, 5, [1, 2, 3], [0], range(4, 9), [9, 10]),
     "matcher20": (3, 1, 20, [1, 2, 3], [0], range(4, 9), [9, 10]),
     "matcher100": (2, 1, 100, [1, 2], [0], range(3, 10), [10, 11]),
@@ -98,6 +99,13 @@ def usage(pids: list[int]) -> tuple[float, int]:
             sum(int(status.split("\nvoluntary_ctxt_switches:")[1].split()[0]) for status in statuses))
 
 
+def router_command(gateway: list[Any], matcher: list[Any]) -> list[Any]:
+    renamed = {"--cell": "--cell", "--name": "--name", "--seat": "--seat",
+               "--listen": "--matcher-listen", "--advertise": "--matcher-advertise"}
+    words = [word for old, new in renamed.items() for word in (new, matcher[matcher.index(old) + 1])]
+    return [gateway[0], "router", *gateway[2:], *words, "--threads", 1]
+
+
 class Rig:
     """The processes of one role's test."""
 
@@ -123,12 +131,18 @@ class Rig:
         owners = [node for node in fleet.find("matcher") if node.name.endswith("-0")]
         standbys = [node for node in fleet.find("matcher") if node not in owners]
         # Hosts choose their matchers, so a second one could take load from the one that is measured.
-        while (flags.no_standby or self.subject == "matcher") and standbys:
+        while (flags.no_standby or self.subject in ("matcher", "router")) and standbys:
             standbys.pop().stop()
         roles = {"gateway": fleet.find("gateway")[:gateways], "matcher": owners, "host": fleet.find("host")}
+        joined = owners.pop() if self.role == "router" else None
+        if joined:
+            joined.stop(signal.SIGTERM)
+            self.subject = "gateway"
         for kind, nodes in roles.items():
             for node in nodes:
                 command = list(node.command)
+                if kind == "gateway" and joined:
+                    command = router_command(command, joined.command)
                 if kind == "gateway" and not flags.plaintext:
                     command += ["--tls"]
                 if kind != "host" and flags.batch_us is not None:

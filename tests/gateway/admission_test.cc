@@ -3,8 +3,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <functional>
 #include <map>
+#include <vector>
 
 #include "tariff/economy/random.h"
 #include "tariff/gateway/shed_share.h"
@@ -270,6 +272,31 @@ TEST_F(UnderDelay, GoodputAndValueHoldAtAnyOverloadAndTheCallerRefusesMost) {
     EXPECT_LT(counts.refused, 0.1 * counts.answered) << times;
     EXPECT_EQ(counts.deep, 0) << times;
   }
+}
+
+TEST_F(UnderDelay, GoodputDoesNotSinkWithEachSwingOfCapacity) {
+  for (const double low : {1, 2, 3}) {
+    Run(3s, Fixed(2ms));
+    std::vector<double> answered;
+    for (int swing = 0; swing < 10; ++swing) {
+      answered.push_back(Run(400ms, Queue(6), 10).answered);
+      Run(150ms, Queue(low), 10);
+    }
+    EXPECT_GT(answered.back(), 0.9 * answered[4]) << low;
+    EXPECT_GT(std::ranges::min(answered), 0.5 * 6 * 400) << low;
+  }
+}
+
+TEST_F(UnderDelay, AStallOnBusyCoresRefusesNothing) {
+  Run(3s, Fixed(22ms), 10);
+  const Time over = now_ + 150ms;
+  const Counts counts = Run(
+      1s,
+      [&](bool) {
+        return Admission::Delay{std::max<Duration>(over - now_, 22ms), 22ms};
+      },
+      10);
+  EXPECT_EQ(counts.answered, counts.offered);
 }
 
 TEST_F(UnderDelay, RequestsThatWaitLongForLanesAreNoQueue) {

@@ -41,8 +41,15 @@ class BestMatcher : public ::testing::Test {
     return picks;
   }
 
- private:
+  bool HasOwnHosts(const Peer& matcher, bool short_of_cores) {
+    CellMap map(peers_, /*seed=*/1);
+    map.Adopt(Snapshot::Make(WideFleet::StateWith(1)).value(), /*home=*/0, links_);
+    return map.Refreshed(kNow).HasOwnHosts(matcher.hello.name(), short_of_cores);
+  }
+
   static constexpr Time kNow{10s};
+
+ private:
   std::deque<Peer> matchers_;
   std::vector<Peer*> peers_;
   std::vector<CellLinks::Link> links_;
@@ -59,6 +66,19 @@ TEST_F(BestMatcher, OneWithASingleStrayHostIsNotSwampedForLaggingLeast) {
   Add(0, 1ms, 20, /*lag=*/2500us);
   const Peer& small = Add(0, 1ms, 1, /*lag=*/2300us);
   EXPECT_LT(PicksInAThousand(small, 180ms), 150);
+}
+
+using TimedOutMatcher = BestMatcher;
+
+TEST_F(TimedOutMatcher, KeepsItsHostsIfItStillSpeaksOrProcessorTimeIsShort) {
+  Peer& matcher = Add(0, 1ms, 20, /*lag=*/1ms);
+  matcher.silent_since = kNow - 10ms;
+  EXPECT_TRUE(HasOwnHosts(matcher, /*short_of_cores=*/false));
+  matcher.heard_at = kNow - 50ms;
+  EXPECT_FALSE(HasOwnHosts(matcher, /*short_of_cores=*/false));
+  EXPECT_TRUE(HasOwnHosts(matcher, /*short_of_cores=*/true));
+  matcher.beat.set_serving(false);
+  EXPECT_FALSE(HasOwnHosts(matcher, /*short_of_cores=*/true));
 }
 
 }  // namespace

@@ -8,8 +8,6 @@ namespace {
 // Waits, as shares of the deadline. See the header.
 constexpr double kRankWait = 0.3;
 constexpr double kKeptWait = 0.05;
-// While cores are short, a window with this wait binds at once.
-constexpr double kHopelessWait = 0.7;
 // Shedding seldom cures a delay that is not for lack of processor time, so this much of that is no queue.
 constexpr double kOtherDelay = 1. / 3;
 // With more kept back, every window binds, since the callers would flood one that let go.
@@ -55,14 +53,6 @@ void Admission::OnReply(Time now, int region, const Request* request, const Dela
   const Duration core_wait = request != nullptr ? Scaled(request->waited.core_wait, *request) : Duration{};
   to.pressure.Add(now, core_wait + delay.core_wait, deadline());
   if (to.pressure.Short(now) || Level(now, region) > 0) pressed_until_ = now + kWindow;
-}
-
-void Admission::OnSend(Time now, int region) {
-  Region& to = regions_.at(region);
-  to.window.OnSend(now);
-  if (!to.pressure.Short(now) || to.window.Wait() < deadline() * kHopelessWait) return;
-  to.window.Bind(now, deadline());
-  any_binds_until_ = std::max(any_binds_until_, to.window.binds_until());
 }
 
 float Admission::Room(Time now, int region, const Request& request) {

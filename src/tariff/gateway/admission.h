@@ -13,8 +13,8 @@ namespace tariff {
 // Which requests a gateway takes, and which of them get depth, while Tariff's own processes are short of
 // processor time. Its work for a request does not depend on the load, and it allocates nothing.
 //
-// Depth goes first, by each region's Pressure. If a queue still stands, or is hopeless while cores are short,
-// that region's SendWindow binds. A request then goes there only if
+// Depth goes first, by each region's Pressure. If a queue still stands, that region's SendWindow binds. A
+// request then goes there only if
 //
 //   own wait / own timeout + window's wait / deadline  <=  limit + kRankWait * rank + kKeptWait * kept
 //
@@ -42,7 +42,7 @@ class Admission {
 
   // For each request, before anything else is asked about it.
   void OnArrival(Time now, const Request& request);
-  void OnSend(Time now, int region);
+  void OnSend(Time now, int region) { regions_.at(region).window.OnSend(now); }
   void OnEnd(Time now, int region, bool missed) { regions_.at(region).window.OnEnd(now, missed); }
   // For each first reply, with its delay since the request was sent. `request` is null if that has ended.
   void OnReply(Time now, int region, const Request* request, const Delay& delay);

@@ -97,7 +97,8 @@ Peer* Calls::ByPlan(Time now, Inquiry& call, const CellMap::Timing& time) {
   const WarmProducts::Key key =
       parts_.warm.any() ? parts_.warm.KeyOf(work.request, call.product) : WarmProducts::Key{};
   work.entry.affinity = key.share < kBusyKey ? key.hash : 0;
-  return map.Pick(parts_.router.Route(now, work, usable, map.lost()), time, call.claim.rank, key);
+  const int region = parts_.router.Route(now, work, map.Dependable(usable), map.lost());
+  return map.Pick(region, time, call.claim.rank, key);
 }
 
 [[gnu::noinline]] Peer* Calls::ForTrial(Time now, Inquiry& call, const Pipeline& pipeline) {

@@ -48,6 +48,7 @@ std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home,
       const Cell& old = before[known->second.first].cells[known->second.second];
       regions_[region].cells.back().lean = old.lean;
       regions_[region].cells.back().crowding = old.crowding;
+      regions_[region].cells.back().stalls = old.stalls;
     }
     addresses.insert(addresses.end(), matchers.begin(), matchers.end());
   }
@@ -62,12 +63,15 @@ bool CellMap::Works(const std::string& cell) const {
                              [this](const Peer* matcher) { return Takes(matcher, /*desperate=*/true); });
 }
 
-bool CellMap::HasOwnHosts(const std::string& cell) const {
+bool CellMap::HasOwnHosts(const std::string& cell, bool short_of_cores) const {
   const auto found = by_name_.find(cell);
   if (found == by_name_.end()) return false;
   const Cell& named = regions_[found->second.first].cells[found->second.second];
+  const Peer* owner = named.matchers[0];
+  const bool behind = owner != nullptr && owner->beat.serving() && owner->silent() &&
+                      (short_of_cores || owner->heard_at > owner->silent_since);
   // With several products all gateways hear an heir, and would swamp it if all fed it.
-  return named.fed && Takes(named.matchers[0], /*desperate=*/true);
+  return named.fed && (behind || Takes(owner, /*desperate=*/true));
 }
 
 bool CellMap::Declines(const std::string& cell) const {
@@ -161,12 +165,15 @@ void CellMap::Refresh(Time now) {
   cut_off_ = false;
   nearest_ = calm_ = Duration::max();
   farthest_ = {};
+  shunned_ = 0;
   for (int index = 0; index < std::ssize(regions_); ++index) {
     const Region& region = regions_[index];
     turnouts_[index] = TurnoutOf(region);
     nearest_ = std::min(nearest_, region.round_trip);
     if (region.best != nullptr) farthest_ = std::max(farthest_, region.round_trip);
     if (now >= strained_until_[index]) calm_ = std::min(calm_, region.round_trip);
+    if (region.mostly_stalls && !regions_[home_].mostly_stalls && now >= strained_until_[home_])
+      shunned_ |= RegionSet{1} << index;
     const bool heard = region.best != nullptr && (index == home_ || !region.best->Doubtful(now, rhythm_));
     // A region's list of matchers may have yet to come.
     const bool has_hosts = !region.cells.empty() || snapshot_->ExpectsHosts(index);
@@ -321,6 +328,7 @@ void CellMap::Weigh(Region& region) {
   }
   float total = 0;
   float steady = 0;
+  float stalling = 0;
   for (Cell& cell : region.cells) {
     if (cell.active != nullptr) {
       const wire::CellLoad& load = cell.active->beat.cell();
@@ -332,11 +340,14 @@ void CellMap::Weigh(Region& region) {
       const Peer* owner = cell.matchers[0] != nullptr ? cell.matchers[0] : cell.active;
       cell.steady = !owner->Unsteady(now_) && !cell.active->Unsteady(now_);
       if (cell.steady) steady += bounded;
+      cell.stalls.Note(std::max(owner->timed_out_at, cell.active->timed_out_at), snapshot_->deadline());
+      if (cell.stalls.KeepsStalling(now_)) stalling += bounded;
     }
     cell.cumulative_weight = total;
     cell.steady_weight = steady;
   }
   region.few_unsteady = steady < total && steady > total * kMostlySteady;
+  region.mostly_stalls = stalling > total * (1 - kMostlySteady);
 }
 
 RegionSet CellMap::FindWithin(Duration round_trip) const {

@@ -11,6 +11,7 @@
 #include "tariff/gateway/lean.h"
 #include "tariff/gateway/own_matcher.h"
 #include "tariff/gateway/reopening.h"
+#include "tariff/gateway/stall_record.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/routing.h"
 
@@ -68,8 +69,9 @@ class CellMap {
   uint64_t kept() const { return keeping_.kept(); }
   // Whether a matcher of the cell of that name takes work, or is gathering its hosts.
   bool Works(const std::string& cell) const;
-  // Whether that is not merely its standby.
-  bool HasOwnHosts(const std::string& cell) const;
+  // Whether that is not merely its standby. A matcher that has timed out keeps its hosts if it still speaks,
+  // or if processor time is short. The handshakes of a search for its heirs would deepen that shortage.
+  bool HasOwnHosts(const std::string& cell, bool short_of_cores) const;
   // Whether all its matchers that are linked, at least one, say that they do neither.
   bool Declines(const std::string& cell) const;
   Crowding CrowdingOf(const std::string& cell) const;
@@ -108,6 +110,11 @@ class CellMap {
   bool CutOff() const { return cut_off_; }
   // Whether a few of some region's cells are unsteady, and most are not.
   bool AnyUnsteady() const { return any_unsteady_; }
+  // Takes out the other regions whose cells mostly keep stalling, if its own is among `regions`, is sound and
+  // has room. A lower price there is not worth the resends and refusals.
+  RegionSet Dependable(RegionSet regions) const {
+    return ((regions >> home_) & 1) != 0 ? regions & ~shunned_ : regions;
+  }
   // Whether some cell has been crowded in the last few seconds.
   bool Strained(Time now) const { return now < any_strained_until_; }
   // By region.
@@ -151,6 +158,7 @@ class CellMap {
     bool steady = true;
     Lean lean{};
     Crowding crowding{};
+    StallRecord stalls{};
     // The last search that came by.
     uint64_t searched = 0;
 
@@ -164,6 +172,7 @@ class CellMap {
     // The highest capacity of a cell that serves.
     float largest = 0;
     bool few_unsteady = false;
+    bool mostly_stalls = false;
   };
 
   void Refresh(Time now);
@@ -208,6 +217,7 @@ class CellMap {
   absl::flat_hash_map<LinkId, std::string> standbys_;
   int home_ = 0;
   RegionSet serving_ = 0;
+  RegionSet shunned_ = 0;
   Duration nearest_ = Duration::max();
   Duration farthest_ = Duration::max();
   Time any_strained_until_ = kLongAgo;

@@ -122,6 +122,7 @@ class Gateway final : public RouterRole {
   void OnGatewayList(Time now, const Peer& coordinator, const wire::GatewayList& list);
   absl::flat_hash_set<std::string_view> AnsweringPeers(Time now) const;
   void Relink(Time now);
+  bool Stopping(Time now) const { return now - kDrainNotice >= drain_at_; }
   void Announce(Time now);
   void SendReport(Time now);
   CellMap& cells(Time now) { return cells_.Refreshed(now); }
@@ -213,7 +214,9 @@ void Gateway::Relink(Time now) {
     links_.GiveUp([this, now](const std::string& cell) { return cells(now).Declines(cell); });
   const auto works = [this, now](const std::string& cell) { return cells(now).Works(cell); };
   const auto crowding = [this, now](const std::string& cell) { return cells(now).CrowdingOf(cell); };
-  const auto owns = [this, now](const std::string& cell) { return cells(now).HasOwnHosts(cell); };
+  const auto owns = [this, now](const std::string& cell) {
+    return cells(now).HasOwnHosts(cell, calls_.admission().Pressed(now));
+  };
   // Only a lost matcher raises the question, but then for many others.
   std::optional<absl::flat_hash_set<std::string_view>> answering;
   const auto answers = [&](const std::string& matcher) {
@@ -248,7 +251,8 @@ void Gateway::Announce(Time now) {
       drain_at_ == kNever && regions != 0 && (Serving() || ready || now >= abroad_since_ + wait);
   streams_.Announce(
       now, {.serving = serving,
-            .opening = !serving && drain_at_ == kNever && regions != 0,
+            // One that drains is a last resort too, since callers may not have found its successor yet.
+            .opening = !serving && !Stopping(now) && regions != 0,
             .onward = regions == 0 || at_home || cells(now).HomeReturns() ? Duration{} : cells(now).Nearest(),
             .room = cells(now).TimeToRoom(),
             .lag = calls_.dispatcher().lag(),
@@ -284,7 +288,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, frame:
   const frame::Attempt& attempt = asked.attempt;
   const frame::Request& request = asked.request;
   // A plain stream hears nothing of a drain, and would keep the gateway busy for ever.
-  const bool stopping = now - kDrainNotice >= drain_at_;
+  const bool stopping = Stopping(now);
   if (report != nullptr && snapshot() && !stopping) return reports_.Add(now, addressee, std::move(*report));
   const Pipeline* pipeline = snapshot() ? snapshot()->pipelines().Named(request.product).get() : nullptr;
   const bool staged = pipeline != nullptr && pipeline->staged();

@@ -70,10 +70,7 @@ void SendWindow::Conclude(Time now, const Review& review, Duration deadline) {
   limit_ = std::clamp(limit_ + deadlines * kLimitStep * rise, kLeastLimit, kMostLimit);
 
   if (delay < deadline * kStandingDelay) calm_at_ = now;
-  if (now >= calm_at_ + deadline || refused_ > kFewRefused) Bind(now, deadline);
-}
-
-void SendWindow::Bind(Time now, Duration deadline) {
+  if (now < calm_at_ + deadline && refused_ <= kFewRefused) return;
   if (now > binds_until_ + kWindow) limit_ = kFirstLimit;
   binds_until_ = now + kMemory * deadline;
 }

@@ -29,8 +29,6 @@ class SendWindow {
   void OnEnd(Time now, bool missed);
   // For each first reply: how long its request queued before it was sent, and since.
   void OnReply(Time now, Duration before, Duration since, Duration deadline);
-  // For a queue that is known to be real, and too long to wait for it to stand.
-  void Bind(Time now, Duration deadline);
   void OnRefusal() { ++review_.refusals; }
 
   Time binds_until() const { return binds_until_; }

@@ -39,8 +39,9 @@ bool ShedShare::Throttle::Add(Time now, const Verdict& verdict) {
   const Duration deadline = std::min(verdict.deadline, kWindow);
   if (elapsed < (requests_ < kFewRequests ? kWindow : deadline) / 4) return false;
   const double requests = requests_;
-  // Busy processes empty their queues in turn, so one short wait means nothing.
-  const double room = admitted_ == requests_ && now > refused_at_ + deadline ? room_ / requests : 0;
+  // Busy processes empty their queues in turn, so one short wait means nothing. But a whole deadline would
+  // outlast the calm between two swings of capacity, and the share would sink with each.
+  const double room = admitted_ == requests_ && now > refused_at_ + deadline / 2 ? room_ / requests : 0;
   const double error =
       kSurplus * admitted_ / requests - 1 + 2 * std::pow(room, 3) + kRankWeight * (ranks_ / requests - 0.5);
   const double gain = kGain * std::min(Seconds(elapsed) / Seconds(deadline), 1.0);

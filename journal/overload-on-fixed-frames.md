@@ -22,7 +22,7 @@ These are three runs at b2cc2684. The hypervisor stole under 0.01% of the first 
 | refused at 0, 5, 10 and 20% stalled | 0, 0.04, 0.3, 3.4% | 0.6, 0.18, 0.6, 3.2% | 0, 0.43, 0.7, 4.3% | 0.01, 0.01, 0.1, 1% |
 | share at 10% | 0.918 | 0.828 | 0.877 | 0.95 |
 
-No answer was late, but for 67 that their callers' stalls explain. Depth still saws: 1 to 9% are refused at under two thirds of the baselines that fit.
+No answer was late, but for a few dozen that their callers' stalls explain. Depth still saws: 1 to 9% are refused at under two thirds of the baselines that fit.
 
 ## After the mends, against 0.5.0
 
@@ -115,7 +115,7 @@ In calm runs of 20 s, `steady`, `uneven`, `region_loss`, `bidder`, `many_sites` 
 
 ## What gained nothing
 
-We ran fourteen variants on real processes, six or seven times each and in turn. The machine's own speed moved by a third with nothing stolen: the unchanged build answered 28,000 to 48,000 of 200,000 a second.
+We ran thirteen variants on real processes, six or seven times each and in turn. The machine's own speed moved by a third with nothing stolen: the unchanged build answered 28,000 to 48,000 of 200,000 a second.
 Only leaving out the binding at once stood out. It refused less in five of six pairs at 10% stalled, and had the better share in five.
 
 | variant | result |
@@ -134,7 +134,7 @@ Our best guess had been the first two: a gateway that a caller has stopped using
     tariff lab simulate scenarios/fleets --seeds 2100000..2100299 --no-scoring
 
 **45 fail before the mends, and 44 after,** where the aim is 15. Four now pass, and three newly fail. Refusals under stalls and squeezes fell from 329,000 to 302,000.
-None has a late or lost response, a lost change, a fallen version or an overspend. A model sorted the 45 by symptom, and read the events of 16.
+None has a late or lost response, a lost change, a fallen version or an overspend. A model sorted the 45 by symptom, and read some of the events of 16.
 
 | group | seeds, less 2100000 | count |
 | --- | --- | --- |
@@ -144,4 +144,4 @@ None has a late or lost response, a lost change, a fallen version or an overspen
 | Fewer of those, or too many just after a fault. | 012 022 023 031 059 080 087 127 171 195 241 275 | 12 |
 
 The storm of handshakes came from the first group, but only 279 of those passes without it. Several leave a machine 0.036 to 0.054 cores, and [idle links alone take about 0.03](pressure.md).
-In such a squeeze of `four_regions`, heartbeats and pings were 4,000 to 4,500 messages a second, beside 2,000 requests and replies that mostly expired. So the next step is cheaper idle links, and not admission.
+In such a squeeze of `four_regions`, heartbeats and pings were 3,700 to 4,700 messages a second, beside 850 to 2,000 attempts that mostly expired. So the next step is cheaper idle links, and not admission.

@@ -109,7 +109,8 @@ A gateway now keeps first attempts from another region whose cells have timed ou
 | **stay away after two** | 0 | 0.3% | 0.918 |
 
 **Stopping a gateway right after the other had restarted refused a few requests.** Callers dial every 250 ms, so they had not found the new one, and the old one had said that it did not serve.
-It goes on taking requests for half a second, and now says so with `opening`, which callers already know as a last resort. Six such restarts refused 10, and now none. This was not run on real processes.
+It goes on taking requests for half a second, and now says so with `opening`, which callers already know as a last resort. Six such restarts refused 10, and now none.
+On real processes and a busy machine, three runs of sixteen restarts of separate gateways refused 23, 0 and 27 before, and none after.
 
 In calm runs of 20 s, `steady`, `uneven`, `region_loss`, `bidder`, `many_sites` and `fast_cards_20ms` have the same share to four places, and `further/short_deadline` 0.932 for 0.931.
 

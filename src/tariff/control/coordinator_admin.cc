@@ -105,7 +105,7 @@ void MeshCoordinator::Restore(Time now, LinkId link, const std::string& author,
     rolls_.Sign(now, *next);
   }
   const Version restored{next->version()};
-  store_.Replace(now, *std::move(next), [=](Time, const absl::Status& stored) {
+  store_.Replace(now, *std::move(next), [=, this](Time, const absl::Status& stored) {
     if (stored.ok() && !store_.complete()) store_.MarkComplete();
     if (stored.ok()) return acknowledge(restored);
     fail(absl::UnavailableError(absl::StrCat("the store did not confirm the restore: ", stored.message())));

@@ -187,6 +187,15 @@ TEST(Crews, LeaveLittleOfABudgetToManyIdleProducts) {
   EXPECT_GT(Sum({shares.begin(), shares.begin() + 8}), 5);
 }
 
+TEST(Crews, KeepRoomForBurstsOnceForProductsThatShareAPool) {
+  std::vector<CrewHost> hosts = Fit(40);
+  for (size_t host = 30; host < hosts.size(); ++host) hosts[host].pool = 1;
+  const std::vector<CrewPool> pools{{1, 1, 0.5}, {1, 1, 0.5}};
+  const std::vector<CrewNeed> needs(300, {.pools = {{0, 0.01}}, .per_baseline = 0.06});
+  const std::vector<double> shares = FormCrews(20, hosts, pools, needs);
+  EXPECT_NEAR(Sum({shares.begin() + 30, shares.end()}), 10, 1e-6) << "the pool that runs no baselines";
+}
+
 TEST(Crews, LetNoValuableFloodShutAModestProductOut) {
   std::vector<CrewHost> hosts = Fit(16);
   for (size_t host = 8; host < hosts.size(); ++host) hosts[host].pool = 1;

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numbers>
 #include <numeric>
 #include <tuple>
+#include <utility>
 
 #include "tariff/budget/divide.h"
 #include "tariff/budget/terms.h"
@@ -91,6 +93,29 @@ void PutValueFirst(double lanes, std::span<const CrewNeed> needs, std::span<cons
   reserve(bands);
 }
 
+// By product: the lanes for three standard deviations of its arrivals. Products that have the same pools use
+// each other's room, so their deviations add as squares. Summed, those of hundreds would take a whole budget.
+std::vector<double> Deviations(std::span<const CrewNeed> needs, std::span<const double> means) {
+  std::map<std::vector<int>, std::vector<size_t>> by_pools;
+  std::vector<double> lanes;
+  for (const CrewNeed& need : needs) {
+    std::vector<int> pools(need.pools.size());
+    std::ranges::transform(need.pools, pools.begin(), &PoolNeed::pool);
+    by_pools[std::move(pools)].push_back(lanes.size());
+    lanes.push_back(3 * std::sqrt(need.per_baseline * means[lanes.size()]));
+  }
+  for (const auto& [pools, products] : by_pools) {
+    double sum = 0;
+    double squares = 0;
+    for (const size_t product : products) {
+      sum += lanes[product];
+      squares += lanes[product] * lanes[product];
+    }
+    for (const size_t product : products) lanes[product] *= sum > 0 ? std::sqrt(squares) / sum : 0;
+  }
+  return lanes;
+}
+
 // Every product gets its mean need before any gets headroom, and its headroom before any gets room for
 // bursts.
 void PutBaselinesFirst(double lanes, std::span<const CrewNeed> needs, std::span<budget::Claim> pools) {
@@ -104,6 +129,7 @@ void PutBaselinesFirst(double lanes, std::span<const CrewNeed> needs, std::span<
       parts[product] /= std::max(means[product], kRounding);
     return parts;
   };
+  const std::vector<double> deviations = Deviations(needs, means);
   double lasting = 0;
   std::vector<double> kept;
   std::vector<budget::Claim> claims;
@@ -111,9 +137,7 @@ void PutBaselinesFirst(double lanes, std::span<const CrewNeed> needs, std::span<
     const double mean = means[product];
     lasting += mean * needs[product].lasting;
     kept.push_back(mean > 0 ? needs[product].foothold * std::min(1.0, spare / footholds) : 0);
-    // Three standard deviations of the arrivals.
-    const double bursts =
-        std::min(kept.back() + 3 * std::sqrt(needs[product].per_baseline * mean), kRoomForBursts);
+    const double bursts = std::min(kept.back() + deviations[product], kRoomForBursts);
     claims.push_back({1, std::max(budget::kHeadroom * mean, kept.back()), budget::kHeadroom * mean + bursts});
   }
   if (needs.size() <= 1 || lasting <= lanes) {

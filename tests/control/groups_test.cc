@@ -11,6 +11,7 @@
 #include "tariff/control/thinning.h"
 #include "tariff/membership/groups.h"
 #include "tariff/policy/slice_tree.h"
+#include "tariff/policy/validate.h"
 
 namespace tariff {
 namespace {
@@ -98,6 +99,28 @@ TEST(Groups, ReachHostsInASliceThatOlderNodesCanCheck) {
     pool.clear_joining_hosts();
   }
   EXPECT_EQ(SliceTree(*Snapshot::Make(without).value()).root(), SliceTree(whole).root());
+}
+
+TEST(Groups, OfASliceHaveABoundedNumberOfShardsInAll) {
+  PaperPlatform platform(kSmall);
+  platform.Run(4);
+  wire::State slice = platform.snapshot().SliceFor(1)->state();
+  const SnapshotPtr earlier = platform.snapshot().SliceFor(1);
+  ASSERT_TRUE(Snapshot::Make(slice, earlier).ok());
+  for (wire::PlannedPool& pool : *slice.mutable_plan()->mutable_regions(1)->mutable_pools()) {
+    if (pool.has_group()) pool.mutable_group()->set_shards(kMaxCells);
+  }
+  EXPECT_FALSE(Snapshot::Make(slice, earlier).ok());
+}
+
+TEST(Groups, AreSoundWhateverNumberOfHostsIsReported) {
+  PaperPlatform platform(kSmall);
+  wire::State state = platform.snapshot().state();
+  for (const double hosts : {1e-3, 1e6, 1e12}) {
+    wire::Plan::Region& region = *state.mutable_plan()->mutable_regions(0);
+    *region.mutable_pools() = Grouped(Pools({64, hosts, 16}, {1, 2, 1}, hosts), region).pools();
+    EXPECT_TRUE(Snapshot::Make(state).ok()) << hosts;
+  }
 }
 
 TEST(Grouper, KeepsAPoolThatIsMissedForLessThanAPeriod) {

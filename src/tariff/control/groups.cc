@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdint>
 #include <map>
 #include <numeric>
 #include <tuple>
 #include <utility>
 
 #include "tariff/membership/placement.h"
+#include "tariff/policy/validate.h"
 
 namespace tariff {
 namespace {
@@ -154,26 +156,28 @@ void MergeSmallParts(int pool, double most_hosts, Groups& groups) {
 }
 
 // As many as leave each shard several hosts of every part, if the group were `scale` times its size.
-uint32_t ShardsOf(const Group& group, double limit, double scale) {
+double ShardsOf(const Group& group, double limit, double scale) {
   double most = group.hosts() / membership::kHostsInAShard;
   for (const double part : group.parts) {
     if (part > 0) most = std::min(most, part / membership::kScarcestInAShard);
   }
-  return static_cast<uint32_t>(std::max({scale * most, std::ceil(scale * group.hosts() / limit), 1.0}));
+  return std::floor(std::max({scale * most, std::ceil(scale * group.hosts() / limit), 1.0}));
 }
 
-wire::PlannedGroup Describe(uint32_t id, const Group& group, const std::vector<Pool>& pools, double limit) {
+wire::PlannedGroup Describe(uint32_t id, const Group& group, const std::vector<Pool>& pools, double limit,
+                            double most_shards) {
+  const auto shards = [&](double scale) { return std::min(ShardsOf(group, limit, scale), most_shards); };
   for (const int leader : group.leaders) {
     const wire::PlannedGroup& old = pools[leader].before->group();
     const double most = std::max(group.hosts(), 1.0) * kSlack;
     if (old.id() == id && old.hosts() <= most && group.hosts() <= old.hosts() * kSlack &&
-        old.shards() >= ShardsOf(group, limit, 1 / kSlack) && old.shards() <= ShardsOf(group, limit, kSlack))
+        old.shards() >= shards(1 / kSlack) && old.shards() <= shards(kSlack))
       return old;
   }
   wire::PlannedGroup planned;
   planned.set_id(id);
-  planned.set_hosts(static_cast<uint32_t>(std::ceil(group.hosts())));
-  planned.set_shards(ShardsOf(group, limit, 1));
+  planned.set_hosts(static_cast<uint32_t>(std::min<double>(std::ceil(group.hosts()), UINT32_MAX)));
+  planned.set_shards(static_cast<uint32_t>(shards(1)));
   return planned;
 }
 
@@ -195,7 +199,11 @@ bool PartsStand(const Pool& pool, const wire::PlannedPool& planned) {
 std::vector<wire::PlannedPool> Publish(const Groups& groups, const std::vector<Pool>& pools, double limit) {
   std::vector<wire::PlannedPool> planned(pools.size());
   for (const auto& [id, group] : groups) {
-    const wire::PlannedGroup described = Describe(id, group, pools, limit);
+    // A false count of hosts must not make a plan that no node would take. Each group has a product, so one
+    // shard for each always fits.
+    static_assert(kMaxProducts <= kMaxCells);
+    const double most_shards = std::floor(kMaxCells / static_cast<double>(groups.size()));
+    const wire::PlannedGroup described = Describe(id, group, pools, limit, most_shards);
     for (const int leader : group.leaders) *planned[leader].mutable_group() = described;
     for (size_t place = 0; place < pools.size(); ++place) {
       if (group.parts[place] == 0) continue;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
@@ -39,7 +40,19 @@ bool IsSound(const wire::PlannedPool& pool) {
   return IsAmount(pool.price()) && IsAmount(pool.allowance()) &&
          pool.joins_size() == pool.joining_hosts_size() &&
          std::ranges::all_of(pool.joining_hosts(), IsAmount) &&
-         (!pool.has_group() || (group.id() != 0 && group.shards() > 0 && group.shards() <= kMaxCells));
+         (!pool.has_group() || (group.id() != 0 && group.shards() > 0));
+}
+
+// Each node hashes every shard, and no signature covers a slice's groups.
+bool HasFewShards(const wire::Plan::Region& region) {
+  std::map<uint32_t, uint32_t> by_group;
+  for (const wire::PlannedPool& pool : region.pools()) {
+    uint32_t& shards = by_group[pool.group().id()];
+    shards = std::max(shards, pool.group().shards());
+  }
+  uint64_t all = 0;
+  for (const auto& [id, shards] : by_group) all += shards;
+  return all <= kMaxCells;
 }
 
 bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
@@ -55,7 +68,7 @@ bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
     if (region.class_prices_size() != policy.classes_size() ||
         !std::ranges::all_of(region.class_prices(), IsAmount) || !IsAmount(region.wish()) ||
         !std::ranges::all_of(region.class_wishes(), IsAmount) ||
-        !std::ranges::all_of(region.pools(), IsSound) ||
+        !std::ranges::all_of(region.pools(), IsSound) || !HasFewShards(region) ||
         (region.routes().has_otherwise() && !are_shares(region.routes().otherwise())) ||
         !std::ranges::all_of(region.routes().if_lost(), are_shares) ||
         (region.routes().has_quantities() &&

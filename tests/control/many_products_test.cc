@@ -6,6 +6,7 @@
 #include "control/paper_platform.h"
 #include "tariff/control/offers.h"
 #include "tariff/control/sellers.h"
+#include "tariff/control/thinning.h"
 
 namespace tariff {
 namespace {
@@ -113,6 +114,22 @@ TEST(ManyProducts, PoolsThatShareASellerGetOnlyWhatEachHolds) {
     for (const uint32_t place : RoutesOf(platform, product).pools())
       EXPECT_TRUE(place < 2 || PoolKey{pools[static_cast<int>(place)].pool()} == own) << product;
   }
+}
+
+TEST(ManyProducts, AmongManySellersThePlannerRestsAndStartsFromItsLastPrices) {
+  PaperPlatform platform({.products = 400, .regions = 12, .hosts = 60, .rate_of_host = 400});
+  platform.Run(7);
+  const uint64_t before = platform.solves();
+  for (int step = 0; step < 6; ++step) {
+    platform.surges[0] = 1 + step % 2;
+    platform.Run(1);
+  }
+  EXPECT_EQ(platform.solves() - before, 2) << "3 without a rest";
+  const Supply supply = platform.Count().supply;
+  ASSERT_TRUE(HasManySellers(supply));
+  std::vector<Bid> bids = platform.Bids();
+  Thin(bids);
+  EXPECT_LE(Solve(platform.snapshot(), supply, bids).evaluations, 10) << "26 from a soft start";
 }
 
 PaperPlatform::Size WithHandoffs(PaperPlatform::Size size) {

@@ -24,6 +24,9 @@ constexpr Duration kGapPerPair = 4ms;
 constexpr Duration kGapPerMatcher{65};
 // Between the steps towards one solution.
 constexpr Duration kStepGap = 600ms;
+// Among many sellers a solution takes about this much processor time for each bid. The next one waits for as
+// long, up to kLongestGap, so that planning takes about one core.
+constexpr Duration kGapPerBid{50};
 // Changes in the mix of requests show only in a solution.
 constexpr Duration kLongestGap = 2000ms;
 // The first counts of demand are of part of a report's period, and from part of the fleet.
@@ -115,7 +118,7 @@ std::optional<wire::State> Planner::Replan(Time now, const SnapshotPtr& version,
   if (!due && !was_changed && now - counted_at_ < kGapPerMatcher * reports.CountMatchers())
     return std::nullopt;
   const int pairs = snapshot.policy().regions_size() * snapshot.policy().regions_size();
-  const Duration shortest_gap = std::clamp(kGapPerPair * pairs, kShortestGap, kStepGap);
+  const Duration shortest_gap = std::max(std::clamp(kGapPerPair * pairs, kShortestGap, kStepGap), rest_);
   if (!due && !was_changed && now - solved_at_ < shortest_gap) return std::nullopt;
   const bool urgent = due || was_changed;
   counted_at_ = now;
@@ -133,6 +136,8 @@ std::optional<wire::State> Planner::Replan(Time now, const SnapshotPtr& version,
 
   std::vector<Bid> bids = demand.Bids(snapshot);
   Thin(bids);
+  rest_ =
+      HasManySellers(census.supply) ? std::min<Duration>(kGapPerBid * bids.size(), kLongestGap) : Duration();
   first_counts_ |= !HasSeenDemand(snapshot.plan());
   SetMinimums(snapshot, bids, census.supply, /*afresh=*/first_counts_);
   first_counts_ &= !census.supply.loads_settled;

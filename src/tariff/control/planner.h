@@ -55,6 +55,7 @@ class Planner {
   std::vector<double> inputs_;
   Version version_{};
   Time solved_at_ = kLongAgo;
+  Duration rest_{};
   Time counted_at_ = kLongAgo;
   Time sought_models_at_ = kLongAgo;
   Time busy_since_ = kNever;

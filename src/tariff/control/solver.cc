@@ -23,14 +23,21 @@ constexpr double kLowest = 1e-5;
 // Past the top price only baselines are bought. There a seller oversells by this share of its lanes for each
 // further top price, so that overload has prices too.
 constexpr double kOversold = 0.25;
+// Of a seller's lanes: how closely the sharp dual's demand must meet them.
+constexpr double kTolerance = 0.003;
 // The bids of a large solution are dealt out to this many threads. It is the same on any machine, so that
 // sums round alike.
 constexpr size_t kParts = 4;
-// Among so many sellers, most of Newton's steps would go on the last few small ones. So this share of them,
-// with this share of the lanes, may be left off. The next plan starts from where they got to.
-constexpr Eigen::Index kManySellers = 512;
-constexpr double kStragglers = 0.02;
-constexpr double kStragglersLanes = 0.002;
+// Among many sellers, most of Newton's steps would go on the last few small ones. So this share of them, with
+// this share of the lanes, may be left off. The next plan starts from where they got to.
+constexpr double kStragglers = 0.05;
+constexpr double kStragglersLanes = 0.01;
+// Such a solution starts sharp if the last plan's prices leave at most this share of the lanes unsold or
+// oversold. A soft start would first lead it away from those prices, and double its steps.
+constexpr double kNearlySolved = 0.25;
+// Of Newton's first step. The sharp dual's curvature holds only close by.
+constexpr double kFirstDamping = 0.05;
+constexpr double kSharpDamping = 0.5;
 
 std::span<const double> View(const Vector& vector) { return {vector.data(), vector.data() + vector.size()}; }
 
@@ -63,17 +70,25 @@ class Dual {
   Vector FirstPrices() const;
   // Fixes the scale of the smoothing, so that the dual stays one function while it is minimised.
   void Calibrate(const Vector& prices, double softness);
-  Point Minimise(const Vector& start, double tolerance);
+  Point Evaluate(const Vector& prices);
+  Point Minimise(Point point, double tolerance, double damping = kFirstDamping);
+  Point Minimise(const Vector& start, double tolerance) { return Minimise(Evaluate(start), tolerance); }
+  bool IsNearlySolved(const Point& point) const {
+    return point.gradient.cwiseProduct(Free(point)).lpNorm<1>() <= kNearlySolved * lanes_.sum();
+  }
   Equilibrium Describe(const Point& point);
   bool has_pairs() const {
     return std::ranges::any_of(parts_, [](const auto& part) { return part->buyers.has_pairs(); });
   }
   // `off` is 1 for each seller whose price is not good enough, and otherwise 0.
   bool AreStragglers(const Vector& off) const {
-    return off.sum() == 0 || (off.size() > kManySellers && off.mean() <= kStragglers &&
+    return off.sum() == 0 || (HasManySellers(supply_) && off.mean() <= kStragglers &&
                               off.dot(lanes_) <= kStragglersLanes * lanes_.sum());
   }
-  double usual_price() const { return usual_price_; }
+  // Whether it was calibrated at about the level of these prices.
+  bool HasLevel(const Vector& prices) const {
+    return std::abs(std::log(MeanPrice(prices) / usual_price_)) < 0.5;
+  }
   // In an idle fleet, small differences between prices near 0 must move nothing.
   double MeanPrice(const Vector& prices) const {
     return std::max(prices.dot(lanes_) / lanes_.sum(), kNegligible * middle_price_);
@@ -93,7 +108,10 @@ class Dual {
   // Calls `work` with each part's number, all at once if threads may be used.
   void InParts(const auto& work) const;
   void FindTopPrice();
-  Point Evaluate(const Vector& prices);
+  // 0 for each seller that has lanes to spare at its lowest price, and otherwise 1.
+  Vector Free(const Point& point) const {
+    return (point.prices.array() > lowest_.array() || point.gradient.array() <= 0).cast<double>();
+  }
 
   const Snapshot& snapshot_;
   const Supply& supply_;
@@ -244,18 +262,15 @@ Dual::Point Dual::Evaluate(const Vector& prices) {
   return point;
 }
 
-Dual::Point Dual::Minimise(const Vector& start, double tolerance) {
+Dual::Point Dual::Minimise(Point point, double tolerance, double damping) {
   constexpr int kMaxSteps = 25;
   constexpr double kLargestFactor = 4;
   // Chance in a seller's demand goes by the root of its size, so a small one's need not be met as closely.
   constexpr double kLoosest = 0.03;
   const Vector slack =
       (tolerance * (lanes_.maxCoeff() * lanes_).cwiseSqrt()).cwiseMin(std::max(tolerance, kLoosest) * lanes_);
-  Point point = Evaluate(start);
-  double damping = 0.05;
   for (int step = 0; step < kMaxSteps; ++step) {
-    const Vector free =
-        (point.prices.array() > lowest_.array() || point.gradient.array() <= 0).cast<double>();
+    const Vector free = Free(point);
     if (AreStragglers((point.gradient.cwiseProduct(free).array().abs() > slack.array()).cast<double>()))
       break;
     const Vector newton = point.prices - point.curvature.Step(point.gradient, free,
@@ -296,12 +311,17 @@ Equilibrium Dual::Describe(const Point& point) {
   return result;
 }
 
-}  // namespace
-
-Equilibrium Solve(const Snapshot& snapshot, Supply supply, std::span<const Bid> bids, std::launch launch) {
-  Dual dual(snapshot, supply, bids, launch);
+// A softer dual finds the level of prices from any start, and the sharp one finds their differences.
+Dual::Point SolveRelaxed(Dual& dual, bool may_start_sharp) {
   Vector prices = dual.FirstPrices();
-  // A softer dual finds the level of prices from any start, and the sharp one finds their differences.
+  if (may_start_sharp) {
+    dual.Calibrate(prices, kSoftness);
+    if (Dual::Point start = dual.Evaluate(prices); dual.IsNearlySolved(start)) {
+      Dual::Point end = dual.Minimise(std::move(start), kTolerance, kSharpDamping);
+      if (dual.HasLevel(end.prices)) return end;
+      prices = end.prices;
+    }
+  }
   for (int round = 0; round < 6; ++round) {
     dual.Calibrate(prices, 3 * kSoftness);
     const Vector before = std::exchange(prices, dual.Minimise(prices, 0.05).prices);
@@ -309,13 +329,20 @@ Equilibrium Solve(const Snapshot& snapshot, Supply supply, std::span<const Bid> 
     const bool stale =
         dual.has_pairs() &&
         !dual.AreStragglers((prices.cwiseQuotient(before).array().log().abs() > 0.5).cast<double>());
-    if (!stale && std::abs(std::log(dual.MeanPrice(prices) / dual.usual_price())) < 0.5) break;
+    if (!stale && dual.HasLevel(prices)) break;
   }
   dual.Calibrate(prices, kSoftness);
-  const Dual::Point relaxed = dual.Minimise(prices, 0.003);
+  return dual.Minimise(prices, kTolerance);
+}
+
+}  // namespace
+
+Equilibrium Solve(const Snapshot& snapshot, Supply supply, std::span<const Bid> bids, std::launch launch) {
+  Dual dual(snapshot, supply, bids, launch);
+  const Dual::Point relaxed = SolveRelaxed(dual, HasManySellers(supply));
   // The dual sees this through its reference.
   CloseOrOpen(relaxed.division, supply);
-  return dual.Describe(dual.Minimise(relaxed.prices, 0.003));
+  return dual.Describe(dual.Minimise(relaxed.prices, kTolerance));
 }
 
 }  // namespace tariff

@@ -41,6 +41,8 @@ struct Equilibrium {
 // Such a solution takes over 50 ms, for which leases and operators should not wait. It also considers fewer
 // handoffs.
 inline bool IsLarge(std::span<const Bid> bids) { return bids.size() > 4096; }
+// Such a solution stops sooner, and starts from the last plan's prices. See journal/planning-in-a-second.md.
+inline bool HasManySellers(const Supply& supply) { return supply.sellers.size() > 128; }
 
 // Minimises the dual of the fleet's linear programme by Newton's method. The dual is smoothed in a way that
 // prefers home, and the routes and allowances of `snapshot`. If even the baselines do not fit, they overload

@@ -1,9 +1,9 @@
 # Groups of products, and the platform at scale
 
 A platform of 150 products and 30,000 hosts got 0.90, and lost 8 points to the wrong class or handoff ([full-fleets.md](full-fleets.md)). The aims were 0.97, a plan in 1 s, and no node with more than a few hundred links.
-**A calm fleet now reaches 0.97, and the run through all the faults does not.** [The misses](#what-is-still-missed) are at the end.
+**A calm fleet now reaches 0.97, and a tenth of the target gets 0.96 through all the faults.** [The misses](#what-is-still-missed) are at the end.
 
-Every figure is simulated, one run each, on 32 cores at a load of 20 to 60. No real processes were run.
+Figures are simulated unless they say otherwise, one run each, on 32 cores at a load of 20 to 60. From [the third cause](#and-a-third) on, it was 22 cores at a load of 50 to 120, which inflates processor times.
 
     bench/platform-scenario --hosts 250 > tenth.toml
     tariff lab simulate tenth.toml --no-scoring --check --explain --control
@@ -90,15 +90,69 @@ With 25, a matcher would have about 125 from the gateways of five regions, some 
 In the last, nothing was late or overspent, and the cap reached the last host in 0.23 s. A gateway had at most 87 links, a matcher 255 and a coordinator 52.
 The tenth was not run as it was, nor the full-size region with groups. The full size was not run: it would take over four hours of processor time, and about 40 GB.
 
+## And a third
+
+The tenth still lost 3 points to the wrong class under its cap. We suspected the division of a region's cap among matchers, which goes by their lanes. That was wrong: leases were within a fifth of the plan's wishes.
+One region shows the loss if it has all 500 products. There the plan gave a pool of accelerators 0.9 of its time, and its matcher gave it nothing.
+
+A matcher puts baselines first, with three standard deviations of room for each product's bursts. Hundreds of small products on the same processors each got their own, and the sum was the whole lease.
+Products that have the same pools now share that room, so their deviations add as squares. Leases did not change, and a fleet of one product is as it was.
+
+| one region of 250 hosts and 500 products, 3 to 7 s after a cap | share | wrong class |
+| --- | --- | --- |
+| room for each product | 0.91 | 6.1 |
+| **shared room** | 0.97 | 0.2 |
+
+The scenario now replaces 7% of the hosts, in eight waves. It had rounded that up in each class, to 17%, and started them in one instant. The lab's rounding is as specified, so it stays.
+The next table's first row is with that easier scenario, the shared room and [a planner that rests](planning-in-a-second.md#starting-from-the-last-plan). The tenth was not run with each alone.
+
+| | share | calm | under the cap | refused without cause | planner's cores | longest plan |
+| --- | --- | --- | --- | --- | --- | --- |
+| the tenth, through all faults | 0.961 | 0.970 | 0.967 | 2 of 2 million | 2.5 | 6.4 s |
+| one region at full size, 500 products, seconds 8 to 15 with a cap at 11 | 0.966 | 0.974 | 0.971 | 0 | 2.1 | 0.7 s |
+
+Neither was late or overspent. The full fleet was started, and stopped after 12 minutes of processor time at 28 GB, before its first second of traffic had ended.
+
+## What a router costs
+
+Time is the real processor's, in the role's code and in encoding control messages, for the busiest router of the first region (`--control`). Sockets and TLS are left out.
+Memory is what the largest role freed when it was destroyed, by the allocator's counters in a patched build. Each router also holds a version, which is 8 MB.
+
+| | gateway: cores | memory | links | matcher: cores | memory | links |
+| --- | --- | --- | --- | --- | --- | --- |
+| a tenth: 12 regions of 6 matchers and 250 hosts | 0.23 | 15 MB | 88 | 0.19 | 12 MB | 225 |
+| one region at full size: 50 matchers and 2,500 hosts | 0.14 | 15 MB | 57 | 0.21 | 13 MB | 259 |
+
+A region ten times the size costs a matcher about the same. A gateway of the full fleet would have [305 links](#links), and its time and memory there are not measured.
+
+## On real processes
+
+`bench/platform-scenario --hosts 50 --regions 1 --products 150 --calm` has 66 hosts. Each run was lengthened to 30 s, and is scored from its twelfth second. Simulated, it gets 0.969.
+
+| load on 22 cores | share | refused, of 30,000 |
+| --- | --- | --- |
+| about 27, three seeds | 0.978, 0.974, 0.977 | 0 |
+| 75 and 90 | 0.93, 0.87 | 34, 155 |
+
+## Trying to break them
+
+| attempt | result |
+| --- | --- |
+| A slice whose groups each claim the most shards | It was taken, with no bound on the sum. A region now has at most 16,384 shards in all. Signing groups would gain nothing while a router can lie about the list of matchers. |
+| A report of millions of hosts | By reading, the planner would have made plans that no node takes. It now keeps to that bound. |
+| Products removed and added, then a restore or random faults, mostly under a cap (`Regrouping.*`) | 36 seeds kept every promise that the test checks. |
+| Real processes: 0.5.0 upgraded in halves under a cap, and its coordinators rolled back (`test_mixed_groups.py`) | The first run answered all 17,260 requests, and its highest second spent 1.02 of the cap. |
+| Real processes: 150 products under a cap, as half the matchers and then the planner are killed, and two matchers pause | No wrong ranking, late answer or overspend. At a load of 90, 13 of 20,443 were refused in the half second after the kill, where the checker allows 2. All were for one team's two hosts. At a load of 27 none was, nor in three simulated seeds. |
+
 ## What is still missed
 
 | miss | cause |
 | --- | --- |
-| The second in which replaced hosts start gets 0.70, and refuses a few requests. | The lab starts them all in one instant, and rounds 7% up in each class, to 17% at this size. Their handshakes stall matchers, and gateways shed. On free processors that second gets 0.92 and refuses none. Without groups it got 0.64, and two seeds in six refused both with and without. |
-| Under the cap the tenth loses 3 points to the wrong class, where smaller fleets lose 0.5. | **Not traced.** In the one region that we looked at, most pools of accelerators spend their due, and some a quarter to a half. We suspect the division of a region's cap among matchers, which goes by their lanes and not by their worth. |
-| After a region's loss under the cap, 2 points are idle, and 4 with three regions. | The regions that are left stay near their old spend for the rest of the run, which is 6 s. That is about a lease's term, and it was the same without groups. |
-| A calm fleet loses 2 points as too shallow. | About 1 is the routers' processor time, since free processors lose 0.6 in a like second. |
-| A large change of groups costs about 5 points for 3 s. | A group's new size can displace other groups' shards, and its accelerators and processors do not arrive together. |
-| The tenth's planner needs 6 cores, and its longest plan 7 s of processor time. | The simulator solves at once, so plans follow each other without a gap. Its 384 sellers are too few for stragglers to be left. Its plans are slower than [the benchmark's](planning-in-a-second.md#fewer-steps-and-fewer-bids), and over half of a sample was evaluations. |
+| A calm fleet loses 2 to 2.5 points as too shallow. | About 0.8 is the routers' processor time. The rest is not the routers' doing: on those 66 hosts `reference`, which has none, loses 1.8 there too, and gets 0.971. |
+| After a region's loss under the cap, 1 point is idle, and 3.5 with three regions. | The lost region's leases must run out, since its hosts may only be cut off. In a longer run of three regions, spend rose from 0.62 to 0.82 of the lanes 6 s after the loss. |
+| The cap's first second gets 0.93. | Most of that is shallow answers, while prices and allowances settle. |
+| The tenth gets 0.95 for the two seconds after the last wave of hosts. | Wrong class doubles. A revision of groups is due about then, but we did not confirm it. |
+| A large change of groups costs about 5 points for 3 s. The first cost the tenth its two refusals, at 2.3 s. | A group's new size can displace other groups' shards, and its accelerators and processors do not arrive together. |
+| The tenth's planner needs 2.5 cores, and a plan 2 to 3 s of processor time on four threads. | Plans take 1.4 cores. The rest is its other work, such as taking in reports, which was not profiled. Half of a plan is [building the offers](planning-in-a-second.md#starting-from-the-last-plan). The first plan after a cap starts soft, and takes 6 s. |
 | Placing a region's shards still takes their number times its matchers', on every node. | It is 5,000 hashes for 2,500 hosts, on each change. It grows with the square of a region, and not of the fleet. |
 | Before a fleet's first plan, a gateway links to every matcher. | Only the planner knows where each product is held. |

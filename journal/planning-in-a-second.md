@@ -62,6 +62,24 @@ A solution of over 512 sellers now stops when 2% are left, if they have under 0.
 We expected time to follow the bids, but fewer bids made small pools' demand lumpier and doubled the steps. The variant that met the aim merges requests that want different depths, and their mean request misprices both, so it was not kept.
 What is left is 0.2 s of counting on one thread, and evaluations with a flat profile.
 
+### Starting from the last plan
+
+The platform's scenario has 384 sellers, so no stragglers were left, and its plans followed each other without a gap. A trace showed that the soft first rounds led *away* from the last plan's prices, which were nearly right.
+
+A solution of over 128 sellers now starts sharp if those prices misplace under a quarter of the lanes. It stops when 5% of the sellers are left, if they have under 1% of the lanes.
+The planner then rests for 50 µs a bid, up to 2 s, unless an operator changes something.
+
+These are the same recorded inputs, solved once by each version on one thread, on 22 cores at a load of about 80. The error is the mean difference of the prices, by hosts.
+
+| inputs | bids | evaluations, before | after | processor time, before | after | error |
+| --- | --- | --- | --- | --- | --- | --- |
+| the tenth of [the scenario](groups.md) | 36,000 | 17 | 5 | 4.0 s | 1.6 s | 0.6% |
+| the benchmark's 500 products | 42,000 | 13 | 4 | 1.5 s | 1.3 s | 0.5% |
+| those, as one product grows fourfold | 42,000 | 16 | 7 | 2.4 s | 1.1 s | 0.9% |
+
+The rest cut the tenth's plans from one in 0.6 s to one in 2 s. So the plan answers a lost region up to 2 s later, though gateways do not wait for it.
+Over half of what is left is building each bid's offers, and the kernel's page faults for those. To offer a small product only one unused region in each plan might halve that, and was not tried.
+
 ## Links
 
 A gateway of a fleet with products links to every matcher. `Links*` plays 300 and 3,000 of them to one real gateway. Times are processor time.

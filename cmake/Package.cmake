@@ -12,6 +12,7 @@ foreach(role IN ITEMS server joined-host)
 endforeach()
 install(PROGRAMS deploy/systemd/renew-credentials DESTINATION /usr/lib/tariff COMPONENT services EXCLUDE_FROM_ALL)
 install(DIRECTORY deploy/etc/ DESTINATION /etc/tariff COMPONENT services EXCLUDE_FROM_ALL)
+install(PROGRAMS tools/seal-onnx DESTINATION ${CMAKE_INSTALL_DATADIR}/tariff/tools COMPONENT programs)
 install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tariff COMPONENT programs)
 install(DIRECTORY deploy/ DESTINATION ${CMAKE_INSTALL_DATADIR}/tariff COMPONENT programs
   REGEX "/deploy/(debian|etc|systemd)$" EXCLUDE)

@@ -1,14 +1,14 @@
 # The tests that went since 0.5.0
 
-Each passed in 0.5.0, and is gone or renamed. **Two are still owed a successor,** and six have one that nobody but its author is recorded to have checked.
+Each passed in 0.5.0, and is gone or renamed. **Two are still owed a successor.** [A later review](check-of-old-folders.md#tests) checked six others' successors, and tightened one.
 
 | tests | what became of them |
 | --- | --- |
-| `UnderDelay.DepthCreepsBack*`, `UnderDelay.RefusalsHoldBetweenThePeaks*` | **Their promises stand, and they have no strict successor.** Ported to [admission](admission.md), both fail: 0.96 of depth is back at 1.5 s, and 0.11 is shed where over 0.3 is wanted. The product must be mended first. |
-| `Commands.AKeptDrainIsStored*`, `Commands.APowerCapAboveTheHostBudget*` | Their subject, storing for readers of 0.4.0, is gone. `ADrainThatTheFifthReleaseStoredApart*` and `APowerCapThatTheFifthReleaseStoredInLanes*` test that what was so stored still holds. No review is recorded. |
-| `TwoStores.AMoveMarks*`, `TwoStores.AStrayCoordinator*` | The mark is gone. [Backups](confirmed-backups.md) names their successors. No review is recorded. |
-| `Layouts.NoRequestWaitsForTrials*` | The search for layouts [is gone](declaring-a-model.md). `AFirstRequestWaitsForNoTrials` follows it. No review is recorded. |
-| `FormedFleet.ADrainEndsWithItsHost` | Drains [no longer end by themselves](lasting-drains.md), on purpose. No review of the tests that say so is recorded. |
+| `UnderDelay.DepthCreepsBack*`, `UnderDelay.RefusalsHoldBetweenThePeaks*` | **Their promises stand, and they have no strict successor.** Ported to [admission](admission.md), both fail: 0.96 of depth is back at 1.5 s, and nothing is shed where over 0.3 is wanted. The product must be mended first. |
+| `Commands.AKeptDrainIsStored*`, `Commands.APowerCapAboveTheHostBudget*` | Their subject, storing for readers of 0.4.0, is gone. `ADrainThatTheFifthReleaseStoredApart*` and `APowerCapThatTheFifthReleaseStoredInLanes*` test that what was so stored still holds. Both are as strict. |
+| `TwoStores.AMoveMarks*`, `TwoStores.AStrayCoordinator*` | The mark is gone. [Backups](confirmed-backups.md) names their successors, which are now as strict. |
+| `Layouts.NoRequestWaitsForTrials*` | The search for layouts [is gone](declaring-a-model.md). `AFirstRequestWaitsForNoTrials` follows it, and is stricter. |
+| `FormedFleet.ADrainEndsWithItsHost` | Drains [no longer end by themselves](lasting-drains.md), on purpose. The tests that say so are as strict. |
 | `FormedFleet.TheDrainOfANumberOrALabel*`, `Commands.AnEndedStageStoresNoFigure*`, `LeaseRules.AnOldCellsAllowance*`, `test_new_nodes_beside_an_old_cell*`, `test_no_product_is_added*` | Their subjects are gone, as [a review](review-of-replaced-tests.md) confirmed. |
 | `test_a_host_that_had_claimed*` | That review found that a promise went with it. The changelog has the upgrade step. |
 | `Commands.AnEarlierReleasesCommand*` (2), `FleetClockTest.ColleaguesOfAnEarlierRelease*`, `FormerAllowances.*` (4), `FormerDrains.*`, `FormerMatchers.*`, `Lineage.*FourthRelease*` (2), `MatcherBook.*OfTwoReleases*`, `OneLink.*WhosePulsesStateNone`, `Restores.*FourthRelease*`, `StepBook.AnEarlierReleases*` | Their subject is gone: nodes and commands from before 0.5.0, which [are refused](retiring-old-releases.md). |
@@ -44,4 +44,4 @@ The eighth, `FullOnesAcknowledgeNoChangeButHoldUpNone`, **has no strict successo
 `KnownBugOfOneCall.*` and [the known issues](../docs/known-issues.md) state each case.
 
 With majorities, the guarantees say that a fleet can go on without a change if the store and a coordinator's folder both go back while its other holders are away. That is an exception to the third promise, and no fix.
-[It happened](check-of-routers.md#changes-and-versions) in five of eight real runs. Waiting for every coordinator after such a restart might close it, and is untried.
+[It happened](check-of-routers.md#changes-and-versions) in five of eight real runs. It has since been [closed by a wait](old-folders.md).

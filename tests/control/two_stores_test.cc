@@ -2,8 +2,10 @@
 #include <deque>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "control/small_fleet.h"
+#include "failures/known.h"
 #include "tariff/policy/lineage.h"
 
 namespace tariff {
@@ -111,7 +113,8 @@ TEST_P(TwoStores, AMoveLosesNoChangeAndAMinorityStoresNothing) {
 }
 
 TEST_P(TwoStores, InAMoveNoBackupOfAStoreThatLacksChangesIsConfirmed) {
-  int confirmed = 0;
+  size_t of_first = 0;
+  size_t of_second = 0;
   for (const NodeId node : coordinators_) {
     Restart({node});
     RunFor(3s);
@@ -121,7 +124,7 @@ TEST_P(TwoStores, InAMoveNoBackupOfAStoreThatLacksChangesIsConfirmed) {
       for (const SnapshotPtr& stored : {store().newest(), second}) {
         if (!stored || !Replaces(stored->state(), newest)) continue;
         EXPECT_TRUE(std::ranges::includes(CapsIn(stored), acknowledged_));
-        ++confirmed;
+        ++(stored == second ? of_second : of_first);
       }
     };
     for (const NodeId asked : coordinators_) {
@@ -130,7 +133,9 @@ TEST_P(TwoStores, InAMoveNoBackupOfAStoreThatLacksChangesIsConfirmed) {
     }
     RunFor(2s);
   }
-  EXPECT_GE(confirmed, coordinators_.size());
+  EXPECT_GE(of_first + of_second, coordinators_.size());
+  EXPECT_GT(of_first, 0);
+  EXPECT_GT(of_second, 0);
   EXPECT_FALSE(std::ranges::includes(CapsIn(store().newest()), acknowledged_));
 }
 
@@ -166,6 +171,27 @@ TEST_P(TwoStores, AMoveWaitsForACoordinatorThatIsCutOff) {
   Restart({coordinators_[0]});
   RunFor(5s);
   EXPECT_NE(SetBudget(0.5), 0);
+}
+
+using KnownBugOfMoves = TwoStores;
+INSTANTIATE_TEST_SUITE_P(, KnownBugOfMoves, testing::Values(1));
+
+// Most machines return with their flags and folders of before the move, while the others are away.
+TEST_P(KnownBugOfMoves, AFormerStoreThatRunsOnVouchesForOldFolders) {
+  for (const NodeId node : coordinators_) {
+    Restart({node});
+    RunFor(2s);
+  }
+  ASSERT_NE(SetBudget(0.5), 0);
+  for (const Kind kind : {Kind::kCoordinator, Kind::kGateway, Kind::kMatcher, Kind::kHost}) {
+    for (const NodeId node : All(kind)) engine().Kill(node);
+  }
+  const std::vector<NodeId> old(coordinators_.begin(), coordinators_.begin() + 3);
+  RewindFolders(old, store().versions().size());
+  moving = false;
+  Restart(old);
+  RunFor(5s);
+  KNOWN_TO_FAIL(EXPECT_EQ(SetBudget(0.7), 0));
 }
 
 }  // namespace

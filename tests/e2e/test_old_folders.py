@@ -84,5 +84,6 @@ def test_a_recovery_lets_restarted_coordinators_go_on_without_a_lost_site(tmp_pa
         for number in 0, 1:
             fleet.start_member(number)
             fleet.start_coordinators(number)
+        wait_for(lambda: "cannot reach the store" in fleet.run("status", "--timeout", 2).stderr, "the cause")
         wait_for(lambda: fleet.run("store", "recover", "--accept-loss").returncode == 0, "the recovery")
         fleet.tariff("budget", 0.5, "--timeout", 60)

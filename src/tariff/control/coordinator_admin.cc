@@ -38,7 +38,11 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
   if (draining_) return fail(absl::UnavailableError("the coordinator is shutting down"));
   if (absl::Status started = refill_.CheckCanStart(); !started.ok()) return fail(started);
   if (request.has_status()) {
-    if (!snapshot()) return fail(absl::UnavailableError("the coordinator knows no version yet"));
+    if (!snapshot()) {
+      const char* why =
+          store_.Reachable(now) ? "" : ", and cannot reach the store; see `tariff store status`";
+      return fail(absl::UnavailableError(absl::StrCat("the coordinator knows no version yet", why)));
+    }
     const std::string& product = request.status().product();
     if (!product.empty() && !snapshot()->pipelines().Named(product))
       return fail(FindProduct(snapshot()->policy(), product).status());

@@ -71,7 +71,7 @@ std::string LostHosts::Awaited() const {
   if (names.empty()) return "";
   return absl::StrCat(
       "only hosts such as ", std::ranges::min(names),
-      " had the lost changes. They serve nothing until "
+      " had the lost changes. They take no new version, and may serve nothing, until "
       "you make those again, and then run `tariff policy restore VERSION` with the current version");
 }
 

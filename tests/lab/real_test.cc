@@ -80,6 +80,9 @@ TEST(Placement, PutsEachShardOfFastHostsBesideItsRouter) {
   }
   EXPECT_THAT(routers, testing::Each(2));
   EXPECT_THAT(hosts, testing::Each(4));
+  EXPECT_FALSE(HostsOutnumberCores(layout, placement));
+  placement.machines[0].cores = 3;
+  EXPECT_TRUE(HostsOutnumberCores(layout, placement));
 }
 
 TEST(Placement, NamesWhatIsWrongWithAListOfMachines) {
@@ -137,7 +140,7 @@ TEST(Placement, AMachineForCallersSendsAllOfItsRegionsLoadAndRunsNoNode) {
   const Placement placement = Place(
       scenario, layout, ParseMachines(scenario, others + callers + "127.0.0.4,4,east", "m.csv").value(), 0);
   for (const Site& site : placement.sites) EXPECT_NE(site.machine, 2);
-  ASSERT_EQ(placement.loads.size(), 2);
+  ASSERT_EQ(placement.loads.size(), 3);
   for (const LoadShare& load : placement.loads) {
     EXPECT_EQ(load.machine == 2, load.region == scenario.FindRegion("east"));
   }

@@ -21,6 +21,8 @@ namespace {
 
 // What one thread sends with time to spare.
 constexpr double kShardRate = 200'000;
+// A machine that has only callers gives each of them this many cores, of which the network takes some.
+constexpr int kCoresForACaller = 2;
 constexpr int kStorePorts = 3;
 
 absl::StatusOr<std::string> Resolve(const std::string& name) {
@@ -115,6 +117,7 @@ class Rack {
   }
 
   int size() const { return static_cast<int>(machines_.size()); }
+  int cores() const { return ends_.empty() ? 0 : static_cast<int>(ends_.back()); }
   // The machine of the index-th of `count` like things.
   int At(size_t index, size_t count) const {
     const double point = (static_cast<double>(index) + 0.5) / static_cast<double>(count) * ends_.back();
@@ -147,10 +150,13 @@ void PlaceCells(const Layout& layout, int region, const Rack& rack, std::vector<
   }
 }
 
-void PlaceLoad(const Scenario& scenario, int region, const Rack& rack, std::vector<LoadShare>& loads) {
+void PlaceLoad(const Scenario& scenario, int region, const Rack& nodes, const Rack& callers,
+               std::vector<LoadShare>& loads) {
+  const Rack& rack = callers.size() > 0 ? callers : nodes;
   const auto each =
       static_cast<int>(std::ceil(scenario.regions[region].PeakRate() / kShardRate / rack.size()));
-  const int shards = std::min(each * rack.size(), Traffic::kMaxShards);
+  const int shards =
+      std::min(std::max(each * rack.size(), callers.cores() / kCoresForACaller), Traffic::kMaxShards);
   for (int s = 0; s < shards; ++s) loads.push_back({region, s, shards, rack.At(s, shards)});
 }
 
@@ -196,7 +202,7 @@ Placement Place(const Scenario& scenario, const Layout& layout, std::vector<Mach
         sites[id].machine = std::exchange(machine, rack.After(machine));
     }
     const Rack callers(placement.machines, r, /*callers_only=*/true);
-    PlaceLoad(scenario, r, callers.size() > 0 ? callers : rack, placement.loads);
+    PlaceLoad(scenario, r, rack, callers, placement.loads);
   }
   // The machines are all in regions, so the tiebreaker borrows the last one's.
   const Rack last(placement.machines, scenario.region_count() - 1);
@@ -235,6 +241,12 @@ absl::Status MoveHostsToRouters(const Scenario& scenario, const Layout& layout, 
     }
   }
   return absl::OkStatus();
+}
+
+bool HostsOutnumberCores(const Layout& layout, const Placement& placement) {
+  const auto here = [&](NodeId host) { return placement.IsHere(host); };
+  return std::ranges::count_if(layout.Find(Node::Kind::kHost), here) >
+         placement.machines[placement.self].cores;
 }
 
 absl::Status AssignPorts(int first_port, bool host_metrics, Placement& placement, Layout& layout) {

@@ -70,6 +70,9 @@ void PairRouters(const Layout& layout, Placement& placement);
 // Then moves each host to the machine of the router that will feed it, as an operator would want.
 absl::Status MoveHostsToRouters(const Scenario& scenario, const Layout& layout, Placement& placement);
 
+// On this machine.
+bool HostsOutnumberCores(const Layout& layout, const Placement& placement);
+
 // Gives each site its ports, and each node its address. Hosts get a metrics port only if asked.
 absl::Status AssignPorts(int first_port, bool host_metrics, Placement& placement, Layout& layout);
 

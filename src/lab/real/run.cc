@@ -89,11 +89,12 @@ absl::Status Run::BuildNetwork() {
   }
   if (options_.routers) PairRouters(layout_, placement_);
   if (options_.routers && !Alone()) LAB_TRY(MoveHostsToRouters(scenario_, layout_, placement_));
+  const bool crowded = !Alone() && HostsOutnumberCores(layout_, placement_);
   for (NodeId id = 0; id < layout_.size(); ++id) {
     layout_.nodes[id].machine = placement_.sites[id].machine;
     Surroundings& surroundings = placement_.sites[id].surroundings;
     surroundings.clock_offset = layout_.nodes[id].clock_offset;
-    surroundings.one_of_many = !Alone() && layout_.nodes[id].kind == Node::Kind::kHost;
+    surroundings.one_of_many = crowded && layout_.nodes[id].kind == Node::Kind::kHost;
   }
   LAB_TRY(AssignPorts(options_.first_port, /*host_metrics=*/false, placement_, layout_));
   if (!AnyEvent([](const Event& event) { return event.kind == Event::Kind::kIsolate; }))

@@ -41,6 +41,14 @@ class TenRegions : public testing::Test, private Network {
     for (; requests > 0; --requests) caller_->Rank(now_, {}, now_ + 180ms, [](Time, v1::RankResponse&&) {});
     written_.clear();
   }
+  // Of requests that are sent one by one, and cancelled before they can time out.
+  double ShareOfTheFirstRegion() {
+    constexpr int kRequests = 400;
+    requests_ = {};
+    for (int sent = 0; sent < kRequests; ++sent, written_.clear())
+      caller_->Cancel(caller_->Rank(now_, {}, now_ + 180ms, [](Time, v1::RankResponse&&) {}));
+    return static_cast<double>(requests_[0] + requests_[1]) / kRequests;
+  }
 
   size_t first_serving_ = 0;
   std::array<int, 20> pings_{};
@@ -81,6 +89,20 @@ TEST_F(TenRegions, OnlyTheNearestThreeThatServeArePingedOften) {
   Run(9s);
   EXPECT_NEAR(pings_[6], 36, 2);
   EXPECT_NEAR(pings_[8], 4, 2);
+}
+
+TEST_F(TenRegions, OneThatComesBackGetsItsRequestsBackOverASecond) {
+  first_serving_ = 2;
+  Run(1s);
+  EXPECT_EQ(ShareOfTheFirstRegion(), 0);
+  Run(2s);
+  first_serving_ = 0;
+  Run(300ms);
+  EXPECT_EQ(ShareOfTheFirstRegion(), 0);
+  Run(500ms);
+  EXPECT_NEAR(ShareOfTheFirstRegion(), 0.5, 0.1);
+  Run(500ms);
+  EXPECT_EQ(ShareOfTheFirstRegion(), 1);
 }
 
 TEST_F(TenRegions, OneTurnsRequestsShareAWriteButABurstIsSpread) {

@@ -21,6 +21,12 @@ constexpr Duration kSpillFalls = std::chrono::seconds(10);
 constexpr double kMostSpillStep = 0.1;
 // With so many in a write, its own cost is a small part of theirs.
 constexpr int kLongestRun = 32;
+constexpr Duration kSlowStart = FromMillis(1000);
+
+// The share of its requests that a gateway is still spared.
+double Coldness(Time now, const Gateways::Gateway& gateway) {
+  return now < gateway.warm_at ? Seconds(gateway.warm_at - now) / Seconds(kSlowStart) : 0;
+}
 
 }  // namespace
 
@@ -40,6 +46,17 @@ void Gateways::Remove(LinkId link) {
   Invalidate();
 }
 
+void Gateways::NoteUsable(Time now, Gateway& gateway) {
+  gateway.usable_since = now;
+  bool elsewhere = false;
+  for (const auto& other : all_) {
+    if (!other->usable() || other->usable_since > now - kSlowStart) continue;
+    if (other->region == gateway.region) return;
+    elsewhere = true;
+  }
+  if (elsewhere) gateway.warm_at = now + kSlowStart;
+}
+
 void Gateways::Survey(Time now, const Rhythm& rhythm) {
   survey_at_ = now + rhythm.pulse;
   turn_of_ = nullptr;
@@ -48,6 +65,7 @@ void Gateways::Survey(Time now, const Rhythm& rhythm) {
   Duration least = Duration::max();
   for (const auto& gateway : all_) {
     if (!gateway->usable()) continue;
+    if (gateway->usable_since == kNever) NoteUsable(now, *gateway);
     links.push_back(gateway.get());
     least = std::min(least, gateway->way());
     if (best_ == nullptr || gateway->Score(now, rhythm) < best_->Score(now, rhythm)) best_ = gateway.get();
@@ -133,6 +151,13 @@ Gateways::Gateway* Gateways::Next(Time now, Duration time_left, const Rhythm& rh
     });
     if (roomy != nullptr) return roomy;
   }
+  if (now < next->warm_at && random_.Uniform() < Coldness(now, *next)) {
+    Gateway* warm = Best(now, time_left, rhythm, [&](const Gateway& other) {
+      return now >= other.warm_at && other.serving && !other.crowded && !other.Doubtful(now, rhythm) &&
+             other.way() + rhythm.patience <= time_left;
+    });
+    if (warm != nullptr) return warm;
+  }
   if (next->way() >= time_left || next->Doubtful(now, rhythm)) return nullptr;
   const double chance = random_.Uniform();
   return next == best_ || !next->IsOutlier(now, *best_, time_left, chance, rhythm) ? next : nullptr;
@@ -148,7 +173,8 @@ Gateways::Gateway* Gateways::Best(Time now, Duration time_left, const Rhythm& rh
     const bool takes = (gateway->serving || gateway->opening) && gateway->heard() && !gateway->retired;
     if (!takes || gateway->way() >= time_left || !eligible(*gateway)) continue;
     // Chance spreads the work of a gateway that has failed over those that are as good.
-    const Duration extra = FromMillis(Millis(rhythm.pulse) * random_.Uniform() / 2);
+    const Duration extra = FromMillis(Millis(rhythm.pulse) * random_.Uniform() / 2) +
+                           FromMillis(2 * Millis(rhythm.patience) * Coldness(now, *gateway));
     // A way that leaves a baseline little time is worse than one that is only in doubt.
     const std::tuple rank(any_sound && !gateway->serving, gateway->way() + rhythm.pulse > time_left,
                           gateway->Score(now, rhythm) + extra);

@@ -34,6 +34,9 @@ class Gateways {
     bool crowded = false;
     Duration room{};
     Time crowded_at = kLongAgo;
+    // When it was first found usable, and when its slow start ends if it has one.
+    Time usable_since = kNever;
+    Time warm_at = kLongAgo;
     std::string address;   // as it was dialled
     bool retired = false;  // its link stays only for the requests that it has
     // The rest is for ThreadLinks. All links to one process have the same `first_link`.
@@ -94,6 +97,9 @@ class Gateways {
 
  private:
   void Survey(Time now, const Rhythm& rhythm);
+  // A region that comes back is started slowly, while another serves. Its routers come up one by one, have
+  // yet to find their hosts, and would refuse much of a whole region's traffic.
+  void NoteUsable(Time now, Gateway& gateway);
   // Whether the request should pass this gateway by, for want of room within its reach.
   bool Spills(Time now, const Gateway& gateway, Duration time_left);
 

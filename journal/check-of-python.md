@@ -44,7 +44,7 @@ With every request checked, a sound attention model failed none of 3,200 in each
 
 ## A connection for each call
 
-nginx 1.22 was the service, in a second network namespace at 10.77.0.2, with the stock 28,232 ports. `wrk` called the gateway for 90 s, once for each framing, and saw no error or refusal.
+nginx 1.22 was the service, in a second network namespace, with the stock 28,232 ports. `wrk` called the gateway for 90 s, once for each framing, and saw no error or refusal.
 
 | the response ends by | calls a second | most sockets in `TIME_WAIT`, of nine looks: the host's | the service's |
 | --- | --- | --- | --- |

@@ -38,4 +38,4 @@ A router's profile is flat: 63% in about 200 functions of its own, none over 2%,
 
 - **That pinning would help,** as it did the prototype. It gained nothing at 504,000 or 672,000, and pinned runs had more late answers: 7,698 against 436 at the second rate. So routers do not pin themselves.
 - **That the first second's refusals come of a low first price.** A matcher may not raise its price for a deadline after it has been idle, and we wrote an exception for floods. A trace then showed the price within a fifth of its settled level from the first request.
-  [The cause is still open](cold-starts.md).
+  That trace misled us: the price was [one cause of five](cold-starts.md).

@@ -49,5 +49,15 @@ TEST_F(OneOfTwoRouters, SoonSharesItsWorkIfTheOtherHasNone) {
   EXPECT_LT(Run(1000, 60, 0), 0.1);
 }
 
+TEST_F(OneOfTwoRouters, DoesSoTooIfItsOwnLoadKeepsLeaping) {
+  Run(1000, 0, 0);
+  double kept = 0;
+  for (int burst = 0; burst < 10; ++burst) {
+    Run(250, 20, 0);
+    kept = Run(250, 60, 0);
+  }
+  EXPECT_LT(kept, 0.5);
+}
+
 }  // namespace
 }  // namespace tariff

@@ -36,7 +36,9 @@ class OwnMatcher {
     if (now < since_ + kStep) return;
     const bool many = offered_ >= kMany;
     const double offered = std::exchange(offered_, 0) / Seconds(now - std::exchange(since_, now));
-    if (offered > kLeap * std::exchange(last_offered_, offered) && many) stale_until_ = now + kLoadsLag;
+    const bool leapt = offered > kLeap * std::exchange(last_offered_, offered) && many;
+    // A load that keeps leaping must still be followed.
+    if (leapt && now >= stale_until_ + kLoadsLag) stale_until_ = now + kLoadsLag;
     if (offered <= 0 || load.fair <= 0 || now < stale_until_) return;
     measured_ = true;
     quota_ = std::clamp(quota_ + kGain * (kTolerance - load.rate / load.fair), 0.0, kMostQuota);

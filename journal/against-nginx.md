@@ -34,4 +34,6 @@ No router or server of either side was killed.
 ## Again, on an overloaded machine
 
 At cf1c30d6, with a load of 76 to 99 on 32 cores, Tariff got 1.180, 1.171 and 1.132, against nginx's 1.167, 1.153 and 1.155. Its third run had 61 answers late and 423 failed.
-[The results](../docs/results.md#against-nginx) have the table. The old code was not run beside it, so this does not tell the load's effect from the code's.
+With `host_budget = 1` it got 1.226, 1.195 and 1.179, with 0, 50 and 39 late or failed. nginx had 0, 5 and 1.
+
+It was the load. At ee3c3617 on an idle machine, with all contenders side by side on cores of their own, Tariff failed nothing in 20 runs, and [led as before](../docs/results.md#against-nginx).

@@ -1,7 +1,7 @@
 # Refusals in a fast fleet's first moments
 
 A fleet that went from nothing to 500,000 requests a second refused up to 16,000 in its first 200 ms, and then none. That alone kept `one_machine` from being clean at such rates.
-**After five changes that rate often refuses none. From 630,000 a second on 32 virtual cores, every run still does.**
+**After five changes that rate refused none in three runs of six. From 630,000 a second on 32 virtual cores, every run still does.**
 
 ## What happened
 
@@ -66,7 +66,7 @@ The short queue also helps a fleet without a budget, whose backlog is always rea
 ## What is left
 
 With all five, one region on ten cores starts with under 2 ms unread on average. Five regions on 32 still refuse. Their threads take 17 virtual cores once settled, and by an estimate from one region 1.4 times that at first,
-while caches are cold, pages are new, and queues are three times their settled length. Every role slows as more virtual cores are busy, so we think that the machine has 16 real ones, and is then full. We have not shown that.
+while caches are cold, pages are new, and queues are three times their settled length. Every role slows as more virtual cores are busy, so we think that the machine has 16 real ones, and is then full. We have not shown that, and it is not the whole cause: one run at 420,000 a second refused 537 with 0.2% stolen.
 
 Cutting depth sooner would not do much: a router's time for a baseline is most of its time for any request.
 

@@ -95,3 +95,25 @@ In turn with 0.5.0, three times each, on 16 cores:
 | `bidder`: µs a request; share | 203–216; 0.976 | 168–179; 0.976 |
 | `fast_cards_20ms`: µs; share | 67–71; 0.909–0.915 | 47–54; 0.918–0.921 |
 | its refusals | 20; 25; 475, and all fail the checker | 0, and all pass |
+
+## With lighter starts
+
+After [the five changes](cold-starts.md), on two such machines. Runs of 7 s are of 9ea4e628, and those of 12 s of ee3c3617. Each cell lists its runs in order.
+
+| size | requests a second | length | stolen, % | share | refused | in and back, p99 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `4x4x12 --load 0.7` | 353,000 | 12 s | 0.3; 1.6; 0.5 | 0.999 | 0; 0; 0 | 5.6; 6.5; 6.0 |
+| `4x4x10` | 420,000 | 12 s | 0.1; 0.2; 3.9 | 0.998–0.999 | 0; 537; 890 | 5.6; 5.8; 6.1 |
+| `4x4x12` | 504,000 | 7 s | 0.2; 0; 0.1 | 0.999 | 3,397; 0; 0 | 5.3; 5.4; 5.1 |
+| | | 12 s | 0.8; 2.1; 9.1 | 0.999; 0.999; 0.996 | 0; 9,913; 9,013 | 5.6; 6.6; 11 |
+| the same on 0.5.0, in turn, with `--apart` | | 12 s | 1.6; 8.1; 0.2 | below 0 | 63%; 74%; 50% | |
+| `5x4x12` | 630,000 | 7 s | 1.8; 0.1; 0.3 | 0.996; 0.997; 0.999 | 14,158; 23,806; 1,505 | 13; 8.7; 6.9 |
+| `6x4x10` | 630,000 | 7 s | 33; 0.2; 1.8 | below 0; 0.997; 0.997 | 30%; 33,588; 7,270 | 35; 11; 9.9 |
+| `6x4x12` | 756,000 | 7 s | 36; 0.2; 1.3 | below 0; 0.928; 0.997 | 51%; 126,084; 47,287 | 35; 34; 12 |
+
+Only the two runs with a third stolen had late answers. An earlier build with four of the changes got 0.58 to 0.87 at 882,000. In turn with 0.5.0, `bidder` took 197–215 µs against 238–257, at 0.975 against 0.976.
+`fast_cards_20ms` took 60–62 against 81–88, and got 0.906–0.915 against 0.888–0.899. That machine was slower than the one above, for both.
+
+**The goals of a million a second and 2 ms are missed.** A request takes 28 µs in all: 4 in its caller, 10 to 11 in its router, 10 in its host and 3 for scoring. A million would need 28 of 32 virtual cores, and the fleet falls behind from about 20.
+The prototype's limit was 18.5 µs. The profile is flat. In one sample a router spent 57% in its own code, with no function over 2.5%, 23% in the kernel and 8% in its cipher. A host spent 69% in its own code and scoring, and 15% in the kernel.
+A router still keeps a record and timers for each request in both of its roles, and a host meters each call of a depth by itself. One record, and one call, are the designs to try next.

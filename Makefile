@@ -126,7 +126,7 @@ SANITIZER_OPTIONS = ASAN_OPTIONS=detect_container_overflow=0 UBSAN_OPTIONS=print
 # These long simulations run on one thread.
 SKIP_tsan = --label-exclude 'control_test|failures_test' --exclude-regex '^(Naive|Rivals|StoppedRouters|StalePrices)\.|RegainTheirLiftOverSeeds'
 # These repeat one simulation on many seeds, for ten minutes each.
-SKIP_asan = --exclude-regex 'BaselinesThatAlmostFillADividedBudget|ASoundRequestThatMeetsThreeHosts|ThatTheyHadSentAbroad|RegainTheirLiftOverSeeds'
+SKIP_asan = --exclude-regex 'HostsThatBeginToStall|BaselinesThatAlmostFillADividedBudget|ASoundRequestThatMeetsThreeHosts|ThatTheyHadSentAbroad|RegainTheirLiftOverSeeds'
 SANITIZE_asan = address,undefined
 SANITIZE_tsan = thread
 SANITIZE_fuzz = address,undefined,fuzzer-no-link

@@ -37,7 +37,10 @@ A referee that shares no code with the lab judged every run. These are all of th
 | | 0.4% | 33–36 | 0.995 | 0 |
 
 Those refusals were all that the referee found broken. The eight in the middle runs of `region_loss` came within 1.3 s of a region's return. The lone one came beside a stall of 21 ms in its caller.
-Full cores can explain them, since a region's processes all start or shake hands at once, but no run on idle cores has shown that.
+Full cores can explain them, since a region's processes all start or shake hands at once, but that is not shown.
+
+Four later runs of `region_loss` used a086cffa and new seeds. Three ran at the same moment on ten cores each, and **refused 567 to 689 of 480,000**, at 0.966 to 0.972. We kept neither their records nor their stolen time.
+The fourth repeated the first one's seed on 16 cores, beside a fleet of b2cc2684 on the other 16, with 4% stolen. Neither refused any.
 
 ## Fast fleets
 

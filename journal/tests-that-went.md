@@ -45,3 +45,9 @@ The eighth, `FullOnesAcknowledgeNoChangeButHoldUpNone`, **has no strict successo
 
 With majorities, the guarantees say that a fleet can go on without a change if the store and a coordinator's folder both go back while its other holders are away. That is an exception to the third promise, and no fix.
 [It happened](check-of-routers.md#changes-and-versions) in five of eight real runs. It has since been [closed by a wait](old-folders.md).
+
+These came later, and are no fixes either:
+
+- A sole server's old snapshot that hears nobody goes on alone, and so does a store that goes back with its memory. [No design can tell those](old-folders.md) from a sound start.
+- A false statement about a model that no check shows gives [wrong scores](last-wrong-rankings.md).
+- Seven known issues are now stated as limits, such as a silent region's floor, the time for a second try and poison requests. Nothing about them was mended. Four others that had moved with them are listed as bugs again.

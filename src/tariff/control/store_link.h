@@ -10,10 +10,6 @@
 
 namespace tariff {
 
-// More versions than can be written while some node is out of touch. A refill passes over this many numbers,
-// and a restore over more.
-inline constexpr uint64_t kLostVersions = 1 << 20;
-
 // A coordinator's use of the store. It batches reads, learns from them whether the store can be reached, and
 // hands over each version that it sees stored before any callback runs. It neither reads from nor writes to
 // the store of another fleet, or one that its colleagues do not share, and gives an identity to a store that

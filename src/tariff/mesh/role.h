@@ -55,6 +55,8 @@ class Network {
   virtual bool Writing(LinkId /*link*/) const { return false; }
   // The share of its latest packets that were lost, if it is short. A message may be late for that alone.
   virtual float Loss(LinkId /*link*/) const { return 0; }
+  // When its last bytes came, which may be only a part of a message.
+  virtual Time ReceivedAt(LinkId /*link*/) const { return kLongAgo; }
   // Of a message's wait that ends `now`: the part in which this thread was running or waiting for a core. The
   // rest was a stall, or the network's. Where that is not known, all of it.
   virtual Duration CoreWait(Time /*now*/, Duration waited) { return waited; }

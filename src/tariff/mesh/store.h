@@ -9,6 +9,10 @@
 
 namespace tariff {
 
+// More versions than can be written while some node is out of touch. A refill passes over this many numbers,
+// and a restore over more.
+inline constexpr uint64_t kLostVersions = 1 << 20;
+
 // So many of a product's latest learned models are stored.
 constexpr uint64_t KeptModels(std::string_view product) { return product == kDefaultProduct ? 64 : 16; }
 
@@ -42,11 +46,20 @@ class Store {
     uint64_t id = 0;
     // It is known to have every version that was released before it began, or an operator has given those up.
     bool complete = true;
+    // If the fleet has moved to another store, the first version there. Otherwise 0.
+    Version moved_at{};
   };
   // That of the read whose callback runs, or ran last.
   virtual Generation generation() const { return {}; }
   // Records in the store that this generation is complete. It may fail, and tells nobody.
   virtual void MarkComplete(uint64_t /*generation*/) {}
+
+  // HOST:PORT of the members, if the store can be complete. Otherwise empty.
+  virtual std::vector<std::string> members() const { return {}; }
+  // Leaves a tombstone in the store of those `members`, which ends its completeness. It also succeeds if that
+  // is this store, or holds nothing of `fleet`.
+  virtual void MarkFormer(const std::vector<std::string>& /*members*/, uint64_t /*fleet*/,
+                          Version /*moved_at*/, Callback<absl::Status> /*done*/) {}
 
   // Linearizable. Null before the first version.
   virtual void Read(Callback<absl::StatusOr<SnapshotPtr>> done) = 0;

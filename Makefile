@@ -53,10 +53,10 @@ test: everything ## Run the unit, simulation and end-to-end tests
 	$(call simulations,$(BUILD))
 	$(call other_tests,$(BUILD))
 	$(pytest) -m 'not faults and not install and not upgrade' --dist loadfile
-	$(python_tests) --ignore tests/python/test_torch.py
+	$(python_tests) --ignore tests/python/test_torch.py --ignore tests/python/test_empty_tensors.py
 
 test-python: PYTHON = $(BUILD)/pytorch/bin/python
-test-python: programs ## Test the Python package with PyTorch, and with newer libraries than Debian's, from conda-forge
+test-python: everything ## Test the Python package with PyTorch, and with newer libraries than Debian's, from conda-forge
 	@tools/install-pytorch $(BUILD)/pytorch
 	$(python_tests) --ignore tests/python/test_fleet.py
 

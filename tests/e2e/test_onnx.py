@@ -15,7 +15,6 @@ import pytest
 from pytest import approx
 
 from harness import BIN, ROOT, loopback_address, wait_for
-from known_bug import known_bug, promise
 from model_fleet import TWO_SCORERS, api  # noqa: F401
 from onnx_fleet import FIRST, LOADED, declare, dims, models, refusal_of, serve, shop, switch  # noqa: F401
 from onnx_models import WEIGHTS, T
@@ -450,11 +449,11 @@ def test_an_empty_history_ends_no_host(shop, operator, gates):
 
 
 @pytest.mark.parametrize("operator, gates, steps", [
-    ("GRU", 3, [-1, 1, 1]), ("RNN", 1, [-1, 1, 1]), ("LSTM", 4, [1, -1, 1]), ("Einsum", 1, [-1, 1, 1])])
+    ("GRU", 3, [-1, 1, 1]), ("RNN", 1, [-1, 1, 1]), ("LSTM", 4, [1, -1, 1]), ("LRN", 1, [1, 1, -1, 1])])
 def test_a_list_that_a_model_empties_itself_is_its_requests_error(declare, operator, gates, steps):
     fragile = models.node(operator, ["steps", "w", "w"], ["all", "last"], hidden_size=1)
-    if operator == "Einsum":
-        fragile = models.node(operator, ["steps", "steps"], ["last"], equation="sij,sjk->ik")
+    if operator == "LRN":
+        fragile = models.node(operator, ["steps"], ["last"], size=1)
     nodes = [models.node("Cast", ["user"], ["real"], to=T.BOOL),
              models.node("Compress", ["user", "real"], ["kept"]),
              models.node("Reshape", ["kept", "shape"], ["steps"]), fragile,
@@ -484,10 +483,34 @@ def test_an_empty_history_passes_a_unique_of_rows(declare):
     assert with_an_empty_history(declare, models.node("Unique", ["seen"], ["made"], axis=0)) == {7: 3}
 
 
-@known_bug("the guard cannot tell which empty operands crash an Einsum")
-def test_an_empty_history_passes_an_einsum_that_takes_it(declare):
+def test_an_empty_history_passes_an_einsum(declare):
     einsum = models.node("Einsum", ["x", "seen"], ["made"], equation="nd,hd->nh")
-    promise(with_an_empty_history(declare, einsum) == {7: 3}, "it is the request's error")
+    assert with_an_empty_history(declare, einsum) == {7: 3}
+
+
+def test_a_history_of_only_padding_is_pooled_along_a_negative_axis(declare):
+    nodes = [models.node("Cast", ["user"], ["real"], to=T.BOOL),
+             models.node("Compress", ["user", "real"], ["kept"]),
+             models.node("ReduceSum", ["kept", "last"], ["sum"]),
+             models.node("Concat", ["ten", "sum"], ["both"], axis=0),
+             models.node("MatMul", ["x", "both"], ["y"])]
+    ports = [("x", T.FLOAT, ["n", 2]), ("user", T.FLOAT, [2])], [("y", T.FLOAT, ["n"])]
+    fleet = declare(models.model(nodes, *ports, last=[-1], ten=np.float32([10])))
+    assert fleet.scores([7], {"user": [2, 3]}, x=[1, 1]) == {7: 15}
+    assert fleet.scores([7], {"user": [0, 0]}, x=[1, 1]) == {7: 10}
+
+
+def test_a_file_that_fails_on_an_empty_history_leaves_those_to_the_earlier_one(shop):
+    def plus(operator, *inputs):
+        nodes = [models.node(operator, ["seen", *inputs], ["own"]), models.node("Add", ["x", "own"], ["y"])]
+        ports = [("x", T.FLOAT, ["n"]), ("seen", T.FLOAT, ["h"])], [("y", T.FLOAT, ["n"])]
+        return models.model(nodes, *ports, zero=[0])
+
+    serve(shop, plus("ReduceSum"), dims(plus("ReduceSum")))
+    models.save(plus("Gather", "zero"), shop.models / "first.onnx")
+    shop.await_log(LOADED, 2)
+    assert shop.scores([7], {"seen": [2, 3]}, x=[1]) == {7: 3}
+    assert shop.scores([7], {"seen": []}, x=[1]) == {7: 1}
 
 
 def test_a_subgraph_is_guarded_against_empty_lists_and_keeps_its_external_data(shop):

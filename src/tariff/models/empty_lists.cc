@@ -1,5 +1,6 @@
 #include "tariff/models/empty_lists.h"
 
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -10,8 +11,8 @@
 #include <csignal>
 #include <vector>
 
+#include "absl/cleanup/cleanup.h"
 #include "absl/functional/function_ref.h"
-#include "absl/strings/match.h"
 #include "tariff/models/made_up.h"
 
 namespace tariff::models {
@@ -22,9 +23,9 @@ constexpr unsigned kLongestTrialSeconds = 20;
 constexpr size_t kMostEmptied = 3;
 
 // Each set of these inputs but the empty one. Of many, only each by itself, and all together.
-std::vector<std::vector<size_t>> SetsToTry(const std::vector<size_t>& inputs) {
+std::vector<InputSet> SetsToTry(const std::vector<size_t>& inputs) {
   const bool combined = inputs.size() <= kMostEmptied;
-  std::vector<std::vector<size_t>> sets(1);
+  std::vector<InputSet> sets(1);
   for (const size_t input : inputs) {
     const size_t extended = combined ? sets.size() : 1;
     for (size_t index = 0; index < extended; ++index) sets.emplace_back(sets[index]).push_back(input);
@@ -54,37 +55,47 @@ bool HoldsInAChild(absl::FunctionRef<bool()> trial) {
   return status == 0;
 }
 
-// Any other error than a guard's is harmless. Scores that change after another run come from memory that a
-// kernel has left unset.
-bool Repeats(const MadeUp& emptied, const MadeUp& full) {
-  const absl::StatusOr<std::vector<Exact>> before = emptied.Score();
-  if (absl::StrContains(before.status().message(), kTakesNoEmptyList)) return false;
+// Scores that change after another run come from memory that a kernel has left unset.
+bool Repeats(const MadeUp& emptied, const std::vector<Exact>& before, const MadeUp& full) {
   full.Score().IgnoreError();
   const absl::StatusOr<std::vector<Exact>> after = emptied.Score();
   const auto same = [](Exact a, Exact b) { return a == b || (std::isnan(a) && std::isnan(b)); };
-  return !before.ok() || !after.ok() || std::ranges::equal(*before, *after, same);
+  return !after.ok() || std::ranges::equal(before, *after, same);
 }
 
 }  // namespace
 
-bool SurvivesEmptyLists(const Checked& model) {
+std::optional<std::vector<InputSet>> TryEmptyLists(const Checked& model) {
   const Mapping& mapping = model.mapping;
-  std::vector<size_t> open;
+  InputSet open;
   for (size_t index = 0; index < mapping.inputs().size(); ++index) {
     if (mapping.inputs()[index].any_width) open.push_back(index);
   }
-  if (open.empty() || !mapping.spec().server.empty()) return false;
+  if (open.empty() || !mapping.spec().server.empty()) return std::nullopt;
+  const std::vector<InputSet> sets = SetsToTry(open);
+  void* shared = mmap(nullptr, sets.size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (shared == MAP_FAILED) return std::nullopt;
+  const absl::Cleanup unmap = [&] { munmap(shared, sets.size()); };
+  const std::span passed(static_cast<bool*>(shared), sets.size());
   const int more = model.fewest_items + kTrialItems - 1;
-  return HoldsInAChild([&] {
-    for (const std::vector<size_t>& inputs : SetsToTry(open)) {
+  const bool sound = HoldsInAChild([&] {
+    for (size_t set = 0; set < sets.size(); ++set) {
       for (const int items : {model.fewest_items, std::min(mapping.run_items().value_or(more), more)}) {
         MadeUp emptied(mapping, items);
-        for (const size_t input : inputs) emptied.Empty(input);
-        if (!Repeats(emptied, MadeUp(mapping, items))) return false;
+        for (const size_t input : sets[set]) emptied.Empty(input);
+        const absl::StatusOr<std::vector<Exact>> scores = emptied.Score();
+        passed[set] = passed[set] || scores.ok();
+        if (scores.ok() && !Repeats(emptied, *scores, MadeUp(mapping, items))) return false;
       }
     }
     return true;
   });
+  if (!sound || std::ranges::count(passed, true) == 0) return std::nullopt;
+  std::vector<InputSet> failed;
+  for (size_t set = 0; set < sets.size(); ++set) {
+    if (!passed[set]) failed.push_back(sets[set]);
+  }
+  return failed;
 }
 
 }  // namespace tariff::models

@@ -49,6 +49,7 @@ absl::StatusOr<Mapping> Mapping::Make(const ScorerSpec& spec, std::shared_ptr<Mo
 
 absl::StatusOr<Feed> Mapping::FindFeed(const v1::RankRequest& request, v1::Candidates& candidates) const {
   Feed feed;
+  InputSet empty;
   for (const Input& input : inputs()) {
     std::vector<Column>& columns = feed.columns.emplace_back();
     int& width = feed.widths.emplace_back();
@@ -65,8 +66,16 @@ absl::StatusOr<Feed> Mapping::FindFeed(const v1::RankRequest& request, v1::Candi
     }
     if (absl::Status stated = CheckRepeats(input, columns); !stated.ok()) return stated;
     if (absl::Status fits = CheckFit(input, columns, width); !fits.ok()) return fits;
+    if (width == 0) empty.push_back(feed.widths.size() - 1);
   }
-  return feed;
+  if (empty.empty() || TakesEmpty(empty)) return feed;
+  const Input& first = inputs()[empty.front()];
+  return Invalid(kUnsupportedEmptyList, ": the input ", Describe(first.port), " gets one from ",
+                 absl::StrJoin(first.features, ", "));
+}
+
+bool Mapping::TakesEmpty(const InputSet& empty) const {
+  return unsupported_empty_ && std::ranges::count(*unsupported_empty_, empty) == 0;
 }
 
 bool Mapping::RepeatsUnstated(const Input& input, std::span<const Column> columns) const {
@@ -86,18 +95,14 @@ absl::Status Mapping::CheckRepeats(const Input& input, std::span<const Column> c
       input.port.name, R"("] if each item needs a copy)");
 }
 
-absl::Status Mapping::CheckFit(const Input& input, std::span<const Column> columns, int width) const {
+absl::Status Mapping::CheckFit(const Input& input, std::span<const Column> columns, int width) {
   const auto features = [&] { return absl::StrJoin(input.features, ", "); };
   if (!input.Takes(width)) {
     return Invalid("the input ", Describe(input.port), " takes ", input.any_width ? "a multiple of " : "",
                    input.width, input.per_item ? " values an item" : " values", ", and gets ", width,
                    " from ", features());
   }
-  if (width == 0) {
-    if (takes_empty_lists_) return absl::OkStatus();
-    return Invalid(kUnsupportedEmptyList, ": the input ", Describe(input.port), " gets one from ",
-                   features());
-  }
+  if (width == 0) return absl::OkStatus();
   const int64_t entries = input.Entries(width);
   const auto is_uneven = [&](const Column& column) {
     return column.width == 0 || column.width % entries != 0;
@@ -112,8 +117,10 @@ bool Mapping::TakesAllOf(const Mapping& other) const {
   const auto form = [](const Input& input) {
     return std::tie(input.port.name, input.port.type, input.port.shape);
   };
-  return std::ranges::equal(inputs(), other.inputs(), {}, form, form) &&
-         (takes_empty_lists_ || !other.takes_empty_lists_);
+  if (!std::ranges::equal(inputs(), other.inputs(), {}, form, form)) return false;
+  if (!unsupported_empty_) return !other.unsupported_empty_;
+  return std::ranges::none_of(*unsupported_empty_,
+                              [&](const InputSet& empty) { return other.TakesEmpty(empty); });
 }
 
 bool Mapping::Joins(const Feed& first, const Feed& second) const {

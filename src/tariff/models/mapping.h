@@ -10,6 +10,9 @@
 
 namespace tariff::models {
 
+// Indices of a model's inputs, in order.
+using InputSet = std::vector<size_t>;
+
 // One request's features for each input of a model, checked against it.
 struct Feed {
   std::vector<std::vector<Column>> columns;
@@ -43,8 +46,9 @@ class Mapping {
     return declared_.fixed_items > 0 ? declared_.fixed_items : spec_.batch_items;
   }
 
-  // Until then, an empty list is unsupported.
-  void AllowEmptyLists() { takes_empty_lists_ = true; }
+  // Until then, any empty list is unsupported. Afterwards a request is if its empty ones are one of these
+  // sets.
+  void AllowEmptyLists(std::vector<InputSet> except) { unsupported_empty_ = std::move(except); }
 
   // As FindColumn, for all inputs.
   absl::StatusOr<Feed> FindFeed(const v1::RankRequest& request, v1::Candidates& candidates) const;
@@ -64,7 +68,8 @@ class Mapping {
       : spec_(std::move(spec)), model_(std::move(model)), declared_(std::move(declared)) {}
 
   absl::Status CheckRepeats(const Input& input, std::span<const Column> columns) const;
-  absl::Status CheckFit(const Input& input, std::span<const Column> columns, int width) const;
+  static absl::Status CheckFit(const Input& input, std::span<const Column> columns, int width);
+  bool TakesEmpty(const InputSet& empty) const;
   size_t AddedBytes(std::span<const Rows> rows, size_t padding) const;
   Tensor Fill(size_t index, std::span<const Rows> rows, int items) const;
   absl::Status Run(std::span<const Rows> rows, int items, Time due) const;
@@ -72,7 +77,7 @@ class Mapping {
   ScorerSpec spec_;
   std::shared_ptr<Model> model_;
   Declaration declared_;
-  bool takes_empty_lists_ = false;
+  std::optional<std::vector<InputSet>> unsupported_empty_;
 };
 
 }  // namespace tariff::models

@@ -63,7 +63,7 @@ absl::Status RunModelHost(HostOptions options, const fs::path& folder, FileOpene
 
   const auto open = [=](const ScorerSpec& spec) -> absl::StatusOr<std::unique_ptr<ModelSource>> {
     if (spec.file.empty()) return OpenServedModel(spec);
-    if (open_file != nullptr) return open_file(spec.file);
+    if (open_file != nullptr) return open_file(spec);
     return absl::FailedPreconditionError("model files need " + with_onnx.string() +
                                          ", which `make onnx` builds");
   };

@@ -2,12 +2,13 @@
 
 #include <filesystem>
 
+#include "tariff/models/manifest.h"
 #include "tariff/models/model.h"
 #include "tariff/node/host/run_host.h"
 
 namespace tariff::models {
 
-using FileOpener = std::unique_ptr<ModelSource> (*)(const std::filesystem::path& file);
+using FileOpener = std::unique_ptr<ModelSource> (*)(const ScorerSpec& spec);
 
 // Serves the models that the folder's manifest lists, as RunHost serves a ranker, and follows their changes.
 //

@@ -87,7 +87,7 @@ absl::StatusOr<Checked> WarmUp(const ScorerSpec& spec, const std::shared_ptr<Mod
   if (passed.ok()) passed = CheckAgainstRuns(checked.mapping, model);
   if (!passed.ok()) return passed;
   checked.audit->Doubt(UnpairedInputs(checked.mapping));
-  if (SurvivesEmptyLists(checked)) checked.mapping.AllowEmptyLists();
+  if (auto failed = TryEmptyLists(checked)) checked.mapping.AllowEmptyLists(*std::move(failed));
   return checked;
 }
 

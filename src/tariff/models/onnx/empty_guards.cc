@@ -1,127 +1,209 @@
 #include "tariff/models/onnx/empty_guards.h"
 
 #include <algorithm>
-#include <array>
+#include <cstring>
+#include <map>
 #include <optional>
-#include <string>
-#include <string_view>
 #include <vector>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/models/empty_lists.h"
+#include "tariff/models/onnx/empty_results.h"
+#include "tariff/models/onnx/node_writer.h"
+#include "tariff/models/onnx/operators.h"
 
 namespace tariff::models {
 namespace {
 
 using references::Attribute;
+using references::Graph;
 using references::Node;
-using Nodes = google::protobuf::RepeatedPtrField<Node>;
+using references::Tensor;
 
-// journal/bugs/a-model-emptied-its-own-list.md says how these were found.
-constexpr std::array<std::string_view, 11> kFragile = {
-    "ConvTranspose", "DynamicQuantizeLSTM",   "Einsum", "GatherND", "GridSample",
-    "GRU",           "InstanceNormalization", "LRN",    "LSTM",     "RNN",
-    "RoiAlign"};
-// ONNX's numbers for two types of element, and for an attribute that is one whole number.
-constexpr int kInt64 = 7;
-constexpr int kBool = 9;
-constexpr int kWholeAttribute = 2;
+bool IsEmpty(const Tensor& tensor) { return std::ranges::count(tensor.dims(), 0) > 0; }
 
-// -1 also where a function takes it from its caller.
-std::optional<int64_t> AxisOf(const Node& node) {
-  const auto axis = std::ranges::find(node.attributes(), "axis", &Attribute::name);
-  return axis == node.attributes().end() ? std::nullopt
-                                         : std::optional(axis->has_whole() ? axis->whole() : -1);
+// Whether an empty constant there only stands for an input that is left out, or for a scalar's shape.
+bool TakesEmptyConstant(const Node& node, int input) {
+  return input > 0 && (node.op_type() == "Resize" || node.op_type() == "Reshape" || IsReduction(node));
 }
 
-bool IsFragile(const Node& node) {
-  if (node.op_type() == "Unique") return AxisOf(node).has_value();
-  return std::ranges::count(kFragile, node.op_type()) > 0;
+// What a graph's nodes can see of its tensors, and of the outer graphs'.
+struct Scope {
+  std::set<std::string> maybe_empty;
+  std::map<std::string, const Tensor*> constants{};
+
+  bool MayBeEmpty(const Node& node, int input) const {
+    const std::string& name = node.inputs(input);
+    return maybe_empty.contains(name) && !(constants.contains(name) && TakesEmptyConstant(node, input));
+  }
+
+  bool MayGetEmpty(const Node& node) const {
+    for (int input = 0; input < node.inputs_size(); ++input) {
+      if (MayBeEmpty(node, input)) return true;
+    }
+    return false;
+  }
+
+  Scope Inside(const Graph& subgraph) const {
+    Scope inner = *this;
+    for (const references::Value& input : subgraph.inputs()) {
+      inner.maybe_empty.insert(input.name());
+      inner.constants.erase(input.name());
+    }
+    return inner;
+  }
+
+  // None stands for all. Nothing if they are not constant, or if it reduces along no axis.
+  std::optional<std::vector<int64_t>> AxesOf(const Node& reduction) const {
+    std::optional<std::vector<int64_t>> axes = StatedAxes(reduction);
+    return axes && axes->empty() && WholeOf(reduction, "noop_with_empty_axes", 0) != 0 ? std::nullopt : axes;
+  }
+
+  std::optional<std::vector<int64_t>> StatedAxes(const Node& reduction) const {
+    if (const Attribute* axes = FindAttribute(reduction, "axes"))
+      return std::vector(axes->ints().begin(), axes->ints().end());
+    if (reduction.inputs_size() < 2 || reduction.inputs(1).empty()) return std::vector<int64_t>();
+    const auto found = constants.find(reduction.inputs(1));
+    if (found == constants.end() || !found->second->external_data().empty()) return std::nullopt;
+    const Tensor& tensor = *found->second;
+    if (tensor.raw().empty()) return std::vector(tensor.ints().begin(), tensor.ints().end());
+    std::vector<int64_t> axes(tensor.raw().size() / sizeof(int64_t));
+    std::memcpy(axes.data(), tensor.raw().data(), axes.size() * sizeof(int64_t));
+    return axes;
+  }
+};
+
+// Whether the kernel is right on whatever this node can get.
+bool NeedsNoGuard(const Node& node, const Scope& scope, bool ends_loop) {
+  const std::string& type = node.op_type();
+  if (!scope.MayGetEmpty(node) || IsRightOnEmpty(node)) return true;
+  if (IsProduct(node)) {
+    // Gemm forgets `beta` in a sum of no terms.
+    const Attribute* beta = FindAttribute(node, "beta");
+    return !scope.MayBeEmpty(node, 1) || (type.ends_with("Gemm") && (beta == nullptr || beta->real() == 1));
+  }
+  if (type == "Unique") return FindAttribute(node, "axis") == nullptr;
+  const std::optional<std::vector<int64_t>> axes = IsReduction(node) ? scope.AxesOf(node) : std::nullopt;
+  if (!axes || std::ranges::any_of(*axes, [](int64_t axis) { return axis < 0; })) return false;
+  // ONNX gives the mean of nothing no value. But PyTorch's EmbeddingBag is a loop of means, and counts on 0.
+  return type == "ReduceMean" ? ends_loop : type != "ReduceMax" && type != "ReduceMin";
+}
+
+bool WriteInItsPlace(const Node& node, const Scope& scope, NodeWriter& writer) {
+  if (node.op_type() == "Einsum") return WriteEinsum(node, writer);
+  if (IsProduct(node)) return WriteProduct(node, writer);
+  const std::optional<std::vector<int64_t>> axes = IsReduction(node) ? scope.AxesOf(node) : std::nullopt;
+  return axes && WriteReduction(node, *axes, writer);
+}
+
+// The condition on which that input fails the run. Empty if there is none.
+std::string IsTooEmpty(const Node& node, int index, NodeWriter& writer) {
+  const std::string& type = node.op_type();
+  const std::string& input = node.inputs(index);
+  // A sequence or an optional has no shape to look at. Its tensors were guarded as they went in.
+  const bool holds_tensors = (type.starts_with("Sequence") && type != "SequenceConstruct") ||
+                             type == "ConcatFromSequence" ||
+                             (type.starts_with("Optional") && type != "Optional");
+  if (index == 0 ? holds_tensors : type == "GatherND" || type == "TopK") return "";
+  std::string empty = writer.IsEmpty(input);
+  // A mask may pick nothing from nothing.
+  if (type == "GatherND") return writer.Add("And", {empty, writer.IsFull(node.inputs(1))});
+  if (type != "Unique" && type != "TopK") return empty;
+  // These take a list of no entries, but no entries that are empty.
+  const std::string axis = writer.List({WholeOf(node, "axis", -1)});
+  return writer.Add("And",
+                    {empty, writer.ToBool(writer.Add("Gather", {writer.Add("Shape", {input}), axis}))});
+}
+
+void GuardInputs(Node& node, const Scope& scope, NodeWriter& writer) {
+  for (int input = 0; input < node.inputs_size(); ++input) {
+    const std::string fails = scope.MayBeEmpty(node, input) ? IsTooEmpty(node, input, writer) : "";
+    if (!fails.empty()) node.set_inputs(input, writer.Unless(fails, node.inputs(input)));
+  }
+}
+
+// Concat takes an empty part of any shape, and leaves the room for it unset.
+std::string HasGaps(const Node& concat, NodeWriter& writer) {
+  std::string unset = writer.Add("Size", {concat.outputs(0)});
+  for (const std::string& part : concat.inputs())
+    unset = writer.Add("Sub", {unset, writer.Add("Size", {part})});
+  return writer.ToBool(unset);
+}
+
+// Adds the node, and guards for those of its outputs that can be wrong.
+void WriteChecked(Node node, const Scope& scope, Graph& graph, NodeWriter& writer) {
+  const bool joins = node.op_type() == "Concat" && scope.MayGetEmpty(node);
+  int first = joins ? 0 : node.outputs_size();
+  // A loop that never ran can only guess the shape of what it stacks.
+  if (node.op_type() == "Loop") first = std::max(node.inputs_size() - 2, 0);
+  const auto outputs = node.outputs();
+  for (int output = first; output < outputs.size(); ++output) node.set_outputs(output, writer.Name());
+  const Node& written = *graph.add_nodes() = std::move(node);
+  for (int output = first; output < outputs.size(); ++output) {
+    if (outputs[output].empty()) continue;
+    const std::string& made = written.outputs(output);
+    writer.Unless(joins ? HasGaps(written, writer) : writer.IsEmpty(made), made);
+    writer.Rename(outputs[output]);
+  }
 }
 
 class Guards {
  public:
+  explicit Guards(int64_t operator_set) : operator_set_(operator_set) {}
+
   // NOLINTNEXTLINE(misc-no-recursion): the parser bounds the depth.
-  void AddTo(Nodes& nodes) {
-    Nodes before;
-    before.Swap(&nodes);
-    for (Node& node : before) {
+  void AddTo(Graph& graph, Scope scope, bool is_loop) {
+    for (const Tensor& tensor : graph.initializers()) {
+      scope.constants[tensor.name()] = &tensor;
+      if (IsEmpty(tensor)) scope.maybe_empty.insert(tensor.name());
+    }
+    google::protobuf::RepeatedPtrField<Node> nodes;
+    nodes.Swap(graph.mutable_nodes());
+    for (Node& node : nodes) {
+      const std::string type = node.op_type();
       for (Attribute& attribute : *node.mutable_attributes()) {
-        if (attribute.has_graph()) AddTo(*attribute.mutable_graph()->mutable_nodes());
+        if (attribute.has_graph())
+          AddTo(*attribute.mutable_graph(), scope.Inside(attribute.graph()), type == "Loop");
       }
-      nodes_ = &nodes;
-      for (int index = 0; index < node.inputs_size() && IsFragile(node); ++index) {
-        if (index == 0 || node.op_type() == "Einsum") node.set_inputs(index, Guard(node, node.inputs(index)));
+      if (!KeepsFull(node) || (scope.MayGetEmpty(node) && type != "Shape" && type != "Size")) {
+        scope.maybe_empty.insert(node.outputs().begin(), node.outputs().end());
+        scope.maybe_empty.erase("");
       }
-      nodes.Add(std::move(node));
+      const bool ends_loop =
+          is_loop && node.outputs_size() == 1 &&
+          std::ranges::count(graph.outputs(), node.outputs(0), &references::Value::name) > 0;
+      NodeWriter writer(graph, operator_set_, absl::StrCat("the model's ", type, " ", kTakesNoEmptyList),
+                        count_);
+      if (!NeedsNoGuard(node, scope, ends_loop)) {
+        if (WriteInItsPlace(node, scope, writer)) continue;
+        GuardInputs(node, scope, writer);
+      }
+      WriteChecked(std::move(node), scope, graph, writer);
     }
   }
-
-  bool any() const { return count_ > 0; }
 
  private:
-  // The same tensor, by a shape that depends on a look-up in a list of one. Its index is 1 if `node` would
-  // crash.
-  std::string Guard(const Node& node, const std::string& tensor) {
-    purpose_ = absl::StrCat("the model's ", node.op_type(), " ", kTakesNoEmptyList);
-    const std::string shape = Add("Shape", {tensor});
-    const std::string index = Cast(WouldCrash(node, shape), kInt64);
-    const std::string zero = Add("Gather", {index, index});
-    return Add("Reshape", {tensor, Add("Add", {shape, zero})});
-  }
-
-  std::string WouldCrash(const Node& node, const std::string& shape) {
-    // It takes an empty sequence, but no empty batch, which is its second dimension.
-    if (node.op_type().ends_with("LSTM")) return IsEmpty(Add("Gather", {shape, One(shape)}));
-    // It takes a list of no rows, but no rows that are empty.
-    if (node.op_type() == "Unique" && AxisOf(node) == 0) {
-      const std::string one = One(shape);
-      const std::string rows = Add("Gather", {shape, Add("Sub", {one, one})});
-      return Add("And", {IsEmpty(shape), Add("Not", {IsEmpty(rows)})});
-    }
-    // A mask may pick nothing from nothing.
-    if (node.op_type() == "GatherND" && node.inputs_size() > 1)
-      return Add("And", {IsEmpty(shape), Add("Not", {IsEmpty(Add("Shape", {node.inputs(1)}))})});
-    return IsEmpty(shape);
-  }
-
-  std::string One(const std::string& shape) { return Add("Shape", {Add("Shape", {shape})}); }
-
-  std::string IsEmpty(const std::string& shape) {
-    return Add("Not", {Cast(Add("ReduceProd", {shape}), kBool)});
-  }
-
-  std::string Cast(const std::string& tensor, int type) {
-    std::string output = Add("Cast", {tensor});
-    Attribute& to = *nodes_->rbegin()->add_attributes();
-    to.set_name("to");
-    to.set_type(kWholeAttribute);
-    to.set_whole(type);
-    return output;
-  }
-
-  // Returns the name of its output. An error quotes the node's name, which must be unique.
-  std::string Add(const char* op_type, const std::vector<std::string>& inputs) {
-    Node& node = *nodes_->Add();
-    node.set_op_type(op_type);
-    node.set_name(absl::StrCat(purpose_, " (", ++count_, ")"));
-    node.mutable_inputs()->Add(inputs.begin(), inputs.end());
-    node.add_outputs(node.name());
-    return node.name();
-  }
-
-  Nodes* nodes_ = nullptr;
-  std::string purpose_;
+  const int64_t operator_set_;
   int count_ = 0;
 };
 
 }  // namespace
 
-bool AddEmptyGuards(references::Model& model) {
-  Guards guards;
-  guards.AddTo(*model.mutable_graph()->mutable_nodes());
-  for (references::Function& function : *model.mutable_functions()) guards.AddTo(*function.mutable_nodes());
-  return guards.any();
+bool MayHaveEmptyTensors(const references::Model& model, const std::set<std::string>& lists) {
+  const auto may_empty = [](const Node& node) {
+    const Attribute* value = FindAttribute(node, "value");
+    return !KeepsFull(node) || (value != nullptr && IsEmpty(value->tensor()));
+  };
+  return !lists.empty() || std::ranges::any_of(model.graph().nodes(), may_empty) ||
+         std::ranges::any_of(model.graph().initializers(), IsEmpty);
+}
+
+void AddEmptyGuards(references::Model& model, const std::set<std::string>& lists) {
+  int64_t operator_set = 0;
+  for (const references::OperatorSet& set : model.operator_sets()) {
+    if (set.domain().empty() || set.domain() == "ai.onnx") operator_set = set.version();
+  }
+  Guards(operator_set).AddTo(*model.mutable_graph(), {lists}, false);
 }
 
 }  // namespace tariff::models

@@ -1,11 +1,14 @@
 #include "tariff/models/onnx/onnx_file.h"
 
 #include <openssl/evp.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "absl/cleanup/cleanup.h"
@@ -88,9 +91,19 @@ absl::Status CheckDigest(const fs::path& location, const fs::path& copy, const s
                                              " does not have the checksum that its graph states"));
 }
 
+// The inputs that a request can leave empty.
+std::set<std::string> ListsOf(const ScorerSpec& spec) {
+  std::set<std::string> lists;
+  for (const auto& [name, dims] : spec.dims) {
+    if (std::ranges::count(dims, Dim{Axis::kLength}) + std::ranges::count(dims, Dim{Axis::kWidth}) > 0)
+      lists.insert(name);
+  }
+  return lists;
+}
+
 class OnnxFile final : public ModelSource {
  public:
-  explicit OnnxFile(fs::path file) : file_(std::move(file)) {}
+  explicit OnnxFile(const ScorerSpec& spec) : file_(spec.file), lists_(ListsOf(spec)) {}
 
   absl::StatusOr<std::string> Stamp() override {
     std::string stamp = StampOf(file_);
@@ -101,8 +114,8 @@ class OnnxFile final : public ModelSource {
   absl::StatusOr<std::unique_ptr<Model>> Load() override {
     absl::StatusOr<std::string> bytes = ReadFile(file_, kMostModelBytes);
     if (!bytes.ok()) return bytes.status();
-    if (absl::Status read = ReadAndGuard(*bytes); !read.ok()) return read;
-    return external_.empty() ? LoadOnnxBytes(*bytes, classes_) : LoadCopy(*bytes);
+    if (absl::Status read = Read(*bytes); !read.ok()) return read;
+    return external_.empty() ? LoadWhole(*std::move(bytes)) : LoadCopy(*bytes);
   }
 
  private:
@@ -113,7 +126,7 @@ class OnnxFile final : public ModelSource {
                         ";");
   }
 
-  absl::Status ReadAndGuard(std::string& bytes) {
+  absl::Status Read(const std::string& bytes) {
     external_.clear();
     references::Model model;
     if (!model.ParseFromString(bytes) || !model.has_graph())
@@ -131,13 +144,38 @@ class OnnxFile final : public ModelSource {
                          "or export it as one file, with external_data=False in PyTorch"));
       }
     }
-    if (AddEmptyGuards(model)) model.SerializeToString(&bytes);
+    needs_guards_ = MayHaveEmptyTensors(model, lists_);
     return absl::OkStatus();
+  }
+
+  // The runtime fuses nodes into other kernels, so the guards go into the graph that it makes. `source` is
+  // read before `bytes` is written.
+  absl::Status Guard(const OnnxSource& source, const fs::path& scratch, std::string& bytes) const {
+    if (absl::Status optimized = OptimizeOnnx(source, scratch); !optimized.ok()) return optimized;
+    references::Model model;
+    if (std::ifstream file(scratch, std::ios::binary); !model.ParseFromIstream(&file) || !model.has_graph())
+      return absl::FailedPreconditionError("cannot read its optimized graph back");
+    AddEmptyGuards(model, lists_);
+    return model.SerializeToString(&bytes) ? absl::OkStatus()
+                                           : absl::InvalidArgumentError("it is too large for one file");
+  }
+
+  // A model of one file needs no folder that can be written.
+  absl::StatusOr<std::unique_ptr<Model>> LoadWhole(std::string bytes) const {
+    if (needs_guards_) {
+      const int scratch = memfd_create("tariff-model", MFD_CLOEXEC);
+      if (scratch < 0) return absl::ErrnoToStatus(errno, "cannot make a file in memory");
+      const absl::Status guarded =
+          Guard(std::string_view(bytes), absl::StrCat("/proc/self/fd/", scratch), bytes);
+      close(scratch);
+      if (!guarded.ok()) return guarded;
+    }
+    return LoadOnnx(std::string_view(bytes), classes_, needs_guards_);
   }
 
   // ONNX Runtime maps external data into memory, so the next version would be written into this one as it
   // serves. A copy that has been deleted cannot change.
-  absl::StatusOr<std::unique_ptr<Model>> LoadCopy(const std::string& bytes) const {
+  absl::StatusOr<std::unique_ptr<Model>> LoadCopy(std::string& bytes) const {
     std::error_code error;
     std::string folder = fs::temp_directory_path(error) / "tariff-model-XXXXXX";
     if (error || mkdtemp(folder.data()) == nullptr)
@@ -154,17 +192,25 @@ class OnnxFile final : public ModelSource {
     }
     const fs::path copy = folder / file_.filename();
     if (absl::Status written = WriteFile(copy, bytes); !written.ok()) return written;
-    return LoadOnnxFile(copy, classes_);
+    if (!needs_guards_) return LoadOnnx(copy, classes_, false);
+    // Its name is random, so no file of the model's has it.
+    const fs::path guarded = folder / fs::path(folder).filename();
+    absl::Status written = Guard(copy, guarded, bytes);
+    if (written.ok()) written = WriteFile(guarded, bytes);
+    if (!written.ok()) return written;
+    return LoadOnnx(guarded, classes_, true);
   }
 
   const fs::path file_;
+  const std::set<std::string> lists_;
   // Of the version that was last read.
   DataFiles external_;
   ClassPlaces classes_;
+  bool needs_guards_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<ModelSource> OpenOnnxFile(const fs::path& file) { return std::make_unique<OnnxFile>(file); }
+std::unique_ptr<ModelSource> OpenOnnxFile(const ScorerSpec& spec) { return std::make_unique<OnnxFile>(spec); }
 
 }  // namespace tariff::models

@@ -6,7 +6,9 @@
 #include <array>
 #include <atomic>
 #include <optional>
+#include <regex>
 
+#include "absl/functional/function_ref.h"
 #include "absl/strings/match.h"
 #include "tariff/models/empty_lists.h"
 #include "tariff/models/invalid.h"
@@ -104,6 +106,13 @@ const std::vector<size_t>* FindPlaces(const ClassPlaces& classes, const std::str
   return !classes.empty() && std::ranges::all_of(classes, like_first) ? &classes.begin()->second : nullptr;
 }
 
+// A guard says so, or Reshape tells of a size of 0.
+bool FailedOnEmpty(const absl::Status& failure) {
+  static const std::regex kEmptyShape(R"(Input shape:\{(\d+,)*0[,}]|dimension with value zero)");
+  const std::string text(failure.message());
+  return absl::StrContains(text, kTakesNoEmptyList) || std::regex_search(text, kEmptyShape);
+}
+
 class OnnxModel final : public Model {
  public:
   OnnxModel(Ort::Session session, const ClassPlaces& classes) : session_(std::move(session)) {
@@ -140,7 +149,7 @@ class OnnxModel final : public Model {
     absl::StatusOr<Tensor> result = RunWith(options, inputs, output);
     if (!result.ok() && stopped)
       return absl::DeadlineExceededError("a run was stopped when its request was due");
-    if (absl::StrContains(result.status().message(), kTakesNoEmptyList))
+    if (!result.ok() && FailedOnEmpty(result.status()))
       return Invalid(kUnsupportedEmptyList, ": ", result.status().message());
     return result;
   }
@@ -168,29 +177,46 @@ class OnnxModel final : public Model {
   std::vector<const char*> input_names_;
 };
 
-template <class... Where>
-absl::StatusOr<std::unique_ptr<Model>> LoadSession(const ClassPlaces& classes, const Where&... where) try {
+Ort::Session OpenSession(const OnnxSource& source, absl::FunctionRef<void(Ort::SessionOptions&)> adjust) {
   const Ort::Env& environment = Environment();
   Ort::SessionOptions options;
   options.SetIntraOpNumThreads(1);
   // It would keep a plan of memory for each number of items that a run has ever had.
   options.DisableMemPattern();
+  // That gives a wrong product of a transposed matrix and a vector.
+  options.AddConfigEntry("optimization.disable_specified_optimizers", "MatmulTransposeFusion");
+  adjust(options);
   // Loading computes the graph's constant parts.
   const DivisionTrap trap;
-  return std::make_unique<OnnxModel>(Ort::Session(environment, where..., options), classes);
-} catch (const Ort::Exception& error) {
-  return absl::InvalidArgumentError(error.what());
+  if (const auto* bytes = std::get_if<std::string_view>(&source))
+    return {environment, bytes->data(), bytes->size(), options};
+  return {environment, std::get<std::filesystem::path>(source).c_str(), options};
 }
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Model>> LoadOnnxBytes(const std::string& bytes, const ClassPlaces& classes) {
-  return LoadSession(classes, bytes.data(), bytes.size());
+absl::StatusOr<std::unique_ptr<Model>> LoadOnnx(const OnnxSource& source, const ClassPlaces& classes,
+                                                bool optimized) try {
+  const auto adjust = [&](Ort::SessionOptions& options) {
+    if (optimized) options.SetGraphOptimizationLevel(ORT_DISABLE_ALL);
+  };
+  return std::make_unique<OnnxModel>(OpenSession(source, adjust), classes);
+} catch (const Ort::Exception& error) {
+  return absl::InvalidArgumentError(error.what());
 }
 
-absl::StatusOr<std::unique_ptr<Model>> LoadOnnxFile(const std::filesystem::path& file,
-                                                    const ClassPlaces& classes) {
-  return LoadSession(classes, file.c_str());
+absl::Status OptimizeOnnx(const OnnxSource& source, const std::filesystem::path& to) try {
+  OpenSession(source, [&](Ort::SessionOptions& options) {
+    options.SetOptimizedModelFilePath(to.c_str());
+    options.AddConfigEntry("session.disable_prepacking", "1");
+    if (std::holds_alternative<std::filesystem::path>(source)) {
+      options.AddConfigEntry("session.optimized_model_external_initializers_file_name",
+                             (to.filename().string() + ".data").c_str());
+    }
+  });
+  return absl::OkStatus();
+} catch (const Ort::Exception& error) {
+  return absl::InvalidArgumentError(error.what());
 }
 
 }  // namespace tariff::models

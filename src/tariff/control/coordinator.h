@@ -24,6 +24,8 @@ struct CoordinatorConfig {
   std::function<void()> on_no_policy;
   // If set, it rejects an operator's change to a policy that this fleet cannot run.
   std::function<absl::Status(const wire::Policy&)> check_policy{};
+  // If set, operators get nothing but status while it fails, and status shows why.
+  std::function<absl::Status()> check_answers{};
   // Becomes the fleet's identity if the store has none. Not 0, and random wherever two fleets could meet.
   uint64_t new_fleet = 1;
   uint64_t seed = 0;

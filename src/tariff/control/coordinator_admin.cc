@@ -57,6 +57,12 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
     }
     return desk_.Respond(link, request.tag(), std::move(response));
   }
+  if (absl::Status barred = config_.check_answers ? config_.check_answers() : absl::OkStatus();
+      !barred.ok()) {
+    wire::AdminResponse response = FailedResponse(barred);
+    response.set_settled(request.has_change() && !request.change().in_doubt());
+    return desk_.Respond(link, request.tag(), std::move(response));
+  }
   // Routers may hold a change that the store has lost, and to make another first would fork the history. A
   // cut would also leave nothing to the matchers that have yet to report.
   if ((request.has_change() || request.has_restore()) && snapshot() &&
@@ -134,6 +140,11 @@ wire::FleetStatus MeshCoordinator::Status(Time now, const std::string& product) 
   status.set_store_write_error(store_.write_error());
   status.set_hears_too_few(!quorum_.CanRelease(now));
   if (status.hears_too_few()) status.set_majority_awaits(quorum_.Shortfall(now));
+  if (absl::Status barred = config_.check_answers ? config_.check_answers() : absl::OkStatus();
+      !barred.ok()) {
+    status.set_hears_too_few(true);
+    status.set_majority_awaits(std::string(barred.message()));
+  }
   status.set_store_awaits(refill_.Awaited());
   if (status.store_awaits().empty()) status.set_store_awaits(lost_hosts_.Awaited());
   status.set_store_behind(!status.store_awaits().empty());

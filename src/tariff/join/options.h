@@ -12,6 +12,8 @@ struct JoinOptions {
   std::filesystem::path secret_file;
   // Revokes a machine that has the same name, and takes its place.
   bool replace = false;
+  // For a server: it goes on even if it leaves too few voters that have kept their folders.
+  bool accept_loss = false;
   // The machine's folder. Empty for the default.
   std::filesystem::path data;
 };

@@ -169,14 +169,14 @@ void Discard(const Copy& copy, const Copy& successor) {
                error ? ": " + error.message() : "");
 }
 
-absl::Status CheckRoom(uintmax_t bytes) {
+absl::Status CheckRoom(uintmax_t bytes, const fs::path& folder) {
   // A file system turns read-only after an error.
-  if (access(".", W_OK) != 0) {
+  if (access(folder.c_str(), W_OK) != 0) {
     return absl::ResourceExhaustedError("the disk takes no writes: " +
                                         std::error_code(errno, std::generic_category()).message());
   }
   std::error_code error;
-  const uintmax_t free_mb = fs::space(".", error).available >> 20;
+  const uintmax_t free_mb = fs::space(folder, error).available >> 20;
   const uintmax_t needed_mb = kRoomMb + (bytes >> 20);
   if (free_mb >= needed_mb) return absl::OkStatus();
   return absl::ResourceExhaustedError(

@@ -48,7 +48,7 @@ void DeleteOutdone(std::vector<Copy>& copies);
 // For a copy that `successor` replaces. It is deleted only if that is seen to have all that it has.
 void Discard(const Copy& copy, const Copy& successor);
 // Fails unless the disk has room for another etcd, and for this many bytes of database.
-absl::Status CheckRoom(uintmax_t bytes);
+absl::Status CheckRoom(uintmax_t bytes, const std::filesystem::path& folder = ".");
 // The same for making a seed of the best copy, and planting it.
 absl::Status CheckRoomToFound(const std::vector<Copy>& copies);
 // The bytes of its database, and of any that it is receiving.

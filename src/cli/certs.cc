@@ -4,8 +4,10 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "cli/commands.h"
+#include "tariff/disk/files.h"
 #include "tariff/net/certificates.h"
 #include "tariff/net/revocation.h"
+#include "tariff/node/server/renewals.h"
 
 namespace tariff::cli {
 namespace {
@@ -14,7 +16,12 @@ constexpr size_t kMostListed = 20;
 
 absl::Status Make(const std::string& folder, const CertificateOptions& options) {
   absl::StatusOr<std::vector<std::string>> made = MakeCertificates(folder, options);
-  if (!made.ok()) return made.status();
+  // A run that failed may have made some.
+  absl::Status done = made.status();
+  done.Update(server::NoteKeys(folder));
+  if (!done.ok()) return done;
+  // A server's drafts come and go there.
+  if (done = SyncTree(folder); !done.ok() && !absl::IsNotFound(done)) return done;
   if (const size_t count = made->size(); count > kMostListed) {
     made->resize(kMostListed);
     made->back() = absl::StrCat("and ", count - kMostListed + 1, " more");

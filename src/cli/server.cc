@@ -12,6 +12,7 @@
 #include "absl/strings/str_split.h"
 #include "cli/commands.h"
 #include "tariff/disk/files.h"
+#include "tariff/join/refusal.h"
 #include "tariff/net/log.h"
 #include "tariff/node/flags.h"
 
@@ -21,8 +22,9 @@ namespace {
 // A line for each, as in --threads=2.
 constexpr const char* kFlagsFile = "flags";
 // The rest are remembered.
-constexpr std::array<std::string_view, 8> kForOneStart = {"--new",  "--join",   "--secret-file", "--replace",
-                                                          "--data", "--listen", "--name",        "--prepare"};
+constexpr std::array<std::string_view, 9> kForOneStart = {"--new",     "--join",        "--secret-file",
+                                                          "--replace", "--accept-loss", "--data",
+                                                          "--listen",  "--name",        "--prepare"};
 
 struct Flags : server::ServerOptions {
   bool prepare = false;
@@ -103,6 +105,11 @@ void AddServer(CLI::App& app) {
   CLI::Option* first = command.add_option("--new", flags->new_policy, "Make a fleet, with this first policy")
                            ->type_name("POLICY");
   AddJoinFlags(command, flags->join)->excludes(first);
+  command
+      .add_flag("--accept-loss", flags->join.accept_loss,
+                "With --replace: go on even if only the lost folders had some acknowledged changes")
+      ->needs("--replace")
+      ->group(command.get_option("--replace")->get_group());
   command.get_option("--data")->envname("TARIFF_DATA");
   AddNodeFlags(command, "server", flags->node);
   AddBatchFlag(command, flags->node);
@@ -120,7 +127,7 @@ void AddServer(CLI::App& app) {
   command.get_option("--plain-networks")->remove_needs(command.get_option("--listen-http"));
   command.get_option("--http")->description(
       "Where the coordinator serves /metrics and the live page; the router takes the next port");
-  OnRun(command, [&command, flags] { return Serve(command, *flags); });
+  OnRun(command, [&command, flags] { return join::DeniedOnlyIfRefused(Serve(command, *flags)); });
 }
 
 }  // namespace tariff::cli

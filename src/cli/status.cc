@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/machines.h"
 #include "cli/operating.h"
 #include "tariff/admin/nodes.h"
 #include "tariff/admin/text.h"
@@ -13,6 +14,11 @@
 
 namespace tariff::cli {
 namespace {
+
+// A server that waits may run no coordinator to say so.
+void PrintServersWaits() {
+  for (const std::string& wait : ServersWaits()) std::cerr << "WAITING: " << wait << '\n';
+}
 
 // Runs until it is interrupted or cannot print, because an outage is when it is wanted most.
 void Watch(const Operator& fleet, const std::string& product, bool with_nodes, const Printer& print) {
@@ -24,6 +30,7 @@ void Watch(const Operator& fleet, const std::string& product, bool with_nodes, c
     } else {
       std::cerr << "tariff: " << status.status().message() << '\n';
     }
+    PrintServersWaits();
     std::this_thread::sleep_for(std::chrono::seconds(1));
   }
 }
@@ -46,6 +53,7 @@ void AddStatus(CLI::App& app) {
                   connect = AddFleetFlags(command)] {
     const absl::StatusOr<Operator> fleet = connect();
     if (!fleet.ok()) return fleet.status();
+    PrintServersWaits();
     const absl::StatusOr<wire::FleetStatus> status = fleet->Status(*product, hosts->count() > 0);
     if (watch->count() > 0 && !absl::IsPermissionDenied(status.status())) {
       Watch(*fleet, *product, hosts->count() > 0, print);

@@ -6,6 +6,7 @@ import os
 import subprocess
 import threading
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from harness import BIN, TARIFF, loopback_address, popen, wait_for
@@ -66,12 +67,12 @@ class Servers:
     def restart(self, name: str) -> None:
         self.start(name, TARIFF, "server")
 
-    def host(self, name: str, *flags: object) -> None:
+    def host(self, name: str, *flags: object, prefix: Sequence[object] = ()) -> None:
         if name not in self._replicas:
             self._replicas[name] = Replica((self.ip(name), 8000), 200)
         service = ["--service", f"http://{self.ip(name)}:8000", "--depth-query", "depth", "--lanes", 2]
         named = [] if "--name" in flags else ["--name", name]
-        self.start(name, BIN / "tariff-host", *service, *flags, *named)
+        self.start(name, *prefix, BIN / "tariff-host", *service, *flags, *named)
 
     def run(self, server: str, *words: object) -> subprocess.CompletedProcess:
         """An operator's command on that server."""

@@ -1,5 +1,6 @@
 """One `tariff server`, and the hosts that join it."""
 
+import os
 import resource
 import shutil
 import socket
@@ -12,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness import TARIFF, popen, wait_for
-from servers import Servers
+from servers import POLICY, Servers
 
 
 @pytest.fixture
@@ -63,7 +64,9 @@ def test_a_lone_servers_folder_may_be_renamed_but_a_copy_waits_for_the_operator(
     fleet.kill("a")
 
     fleet.restart("copy")
-    fleet.await_log("copy", f"delete {fleet.folder}/copy/sole-voter")
+    fleet.await_log("copy", "tariff machines recover --accept-loss")
+    assert "tariff machines recover --accept-loss" in fleet.run("copy", "status", "--timeout", 1).stderr
+    assert fleet.run("copy", "machines", "recover").returncode == 3
     assert not (fleet.folder / "copy/store").exists()
     (fleet.folder / "copy/sole-voter").unlink()
     fleet.await_log("copy")
@@ -111,6 +114,9 @@ def test_each_mistake_in_joining_is_named_and_changes_nothing(fleet: Servers) ->
     fleet.start("a3", TARIFF, "server", "--listen", fleet.ip("a3"))
     fleet.start("full", TARIFF, "server", "--new", fleet.policy, "--listen", fleet.ip("full"))
     fleet.join("net", "a", "--prepare", "--plain-networks", "10.0.0/8")
+    with socket.create_server((fleet.ip("busy"), 7480)):
+        fleet.join("busy", "a", "--prepare")
+        fleet.await_log("busy", "give another --listen-http")
     fleet.restart("a2")
     fleet.restart("empty")
     for name, code, words in [
@@ -119,7 +125,7 @@ def test_each_mistake_in_joining_is_named_and_changes_nothing(fleet: Servers) ->
         ("inline", 2, "takes a file"),
         ("twin", 3, "the host h has already joined"),
         ("gpu", 2, "--class must be one of the policy's: standard"),
-        ("h2", 3, "is the folder of the host h"),
+        ("h2", 3, "only been renamed, give --name h"),
         ("b", 2, "a server joins with server.secret"),
         ("c", 3, "the server a at"),
         ("net", 2, "is no network"),
@@ -222,6 +228,112 @@ def test_a_server_that_cannot_write_stops_trusting_a_revoked_host(fleet: Servers
     resource.prlimit(fleet.nodes["a"].pid, resource.RLIMIT_FSIZE, (0, most))
     assert "the change is stored" in fleet.run("a", "machines", "revoke", "host", "h").stderr
     wait_for(lambda: fleet.ask("a").headers["X-Tariff-Refusal"] == "NO_HOST", "the loss of its links")
+
+
+def test_a_restored_folder_learns_later_revocations_and_joins_from_its_hosts(fleet: Servers) -> None:
+    fleet.found("a")
+    fleet.host("gone", *fleet.through("a", "host"))
+    fleet.await_log("gone", "joined as")
+    fleet.kill("a")
+    shutil.copytree(fleet.folder / "a", fleet.folder / "copy")
+    fleet.restart("a")
+    fleet.tariff("a", "machines", "revoke", "host", "gone", "--timeout", 60)
+    assert fleet.failure("gone")[0] == 7
+    fleet.host("later", *fleet.through("a", "host"))
+    fleet.await_log("later", "joined as")
+    secret = (fleet.folder / "a/host.secret").read_text()
+
+    fleet.kill("a")
+    shutil.rmtree(fleet.folder / "a")
+    (fleet.folder / "copy").rename(fleet.folder / "a")
+    fleet.restart("a")
+    wait_for(lambda: "later" in fleet.tariff("a", "machines", "list"), "the host's part")
+    assert "gone                     revoked" in fleet.tariff("a", "machines", "list")
+    fleet.tariff("a", "machines", "recover", "--accept-loss", "--timeout", 60)
+    wait_for(lambda: (fleet.folder / "a/host.secret").read_text() == secret, "the newer secret")
+    fleet.tariff("a", "machines", "revoke", "host", "later", "--timeout", 60)
+    assert fleet.failure("later")[0] == 7
+
+
+def test_a_revocation_ends_a_renewed_key_and_leaves_another_authority(fleet: Servers) -> None:
+    fleet.found("a", "--tls")
+    assert "TARIFF_TLS='true'" in (fleet.folder / "a/env").read_text()
+    fleet.host("h", *fleet.through("a", "host"))
+    fleet.await_log("h", "joined as")
+    certs = fleet.folder / "a/certs"
+    fleet.tariff("a", "certs", fleet.folder / "other")
+    other = (fleet.folder / "other/ca.crt").read_text()
+    with open(certs / "ca.crt", "a") as trusted:
+        trusted.write(other)
+    fleet.tariff("a", "certs", certs, "--host-keys", "local/standard/h")
+    renewed = (certs / "host/local/standard/h").rename(fleet.folder / "renewed")
+    fleet.tariff("a", "machines", "revoke", "host", "h")
+    wait_for(lambda: (certs / "ca.crt").read_text().count("tariff-revoked") == 2, "both keys' revocations")
+    fleet.tariff("a", "certs", certs, "--revoke", renewed / "host.crt")
+    assert (certs / "ca.crt").read_text().count("tariff-revoked") == 2
+    assert other in (certs / "ca.crt").read_text()
+
+
+def test_what_another_user_writes_in_a_servers_certs_stays_the_servers(fleet: Servers) -> None:
+    fleet.start("a", TARIFF, "server", "--prepare", "--new", fleet.policy, "--listen", fleet.ip("a"))
+    assert fleet.failure("a")[0] == 0
+    certs = fleet.folder / "a/certs"
+    owner = 61234 if os.geteuid() == 0 else os.geteuid()
+    for name in "ca.crt", "ca.key":
+        os.chown(certs / name, owner, -1)
+    (certs / "ca.crt").chmod(0o644)
+    for flags in ["--operators", "ann"], ["--revoke", certs / "operator-ann.crt"]:
+        subprocess.run([TARIFF, "certs", certs, *flags], check=True, capture_output=True, umask=0o077)
+    assert {(certs / name).stat().st_uid for name in ("ca.crt", "operator-ann.key")} == {owner}
+    assert (certs / "ca.crt").stat().st_mode & 0o777 == 0o644
+
+
+def test_a_host_that_cannot_write_restarts_after_a_revocation(fleet: Servers) -> None:
+    fleet.found("a")
+    for name in "gone", "stays":
+        fleet.host(name, *fleet.through("a", "host"))
+        fleet.await_log(name, "this host is")
+    fleet.kill("gone", "stays")
+    fleet.tariff("a", "machines", "revoke", "host", "gone")
+    # The draft of the next registry takes the name of the writing thread, which is the process's first.
+    blocked = ["sh", "-c", 'mkdir "$0.$$.part" && exec "$@"', fleet.folder / "stays/registry"]
+    fleet.host("stays", "--join", fleet.ip("a"), prefix=blocked)
+    fleet.await_log("stays", "this host is")
+    assert "cannot write" in fleet.log("stays")
+
+
+def test_a_new_fleet_takes_another_fleets_backup_without_its_machines(fleet: Servers) -> None:
+    fleet.found("old")
+    assert fleet.change("old", 2900).returncode == 0
+    fleet.tariff("old", "store", "backup", fleet.folder / "backup")
+    fleet.kill("old")
+    fleet.policy.write_text(POLICY)
+    fleet.found("a")
+    fleet.nodes["a"].terminate()
+    assert fleet.failure("a")[0] == 0
+    for part in "store", "coordinator":
+        shutil.rmtree(fleet.folder / "a" / part)
+    fleet.restart("a")
+    fleet.tariff("a", "store", "restore", fleet.folder / "backup")
+    assert "deadline_ms = 2900" in fleet.tariff("a", "policy", "show", "--timeout", 60)
+    wait_for(lambda: fleet.change("a", 2800).returncode == 0, "a change")
+    assert "old" not in fleet.tariff("a", "machines", "list")
+
+
+def test_a_voter_that_dies_as_it_gets_its_vote_is_dropped_on_an_operators_word(fleet: Servers) -> None:
+    fleet.found("a")
+    fleet.join("b", "a")
+    fleet.await_log("b")
+    # Its store member can never start.
+    fleet.join("c", "a", "--prepare")
+    assert fleet.failure("c")[0] == 0
+    (fleet.folder / "c/store").touch()
+    fleet.restart("c")
+    fleet.await_log("a", f"{fleet.ip('c')}:7474")
+    fleet.kill("c")
+    fleet.await_log("a", "may never have used it")
+    assert "the server c" in fleet.tariff("b", "machines", "recover", "--accept-loss", "--timeout", 60)
+    wait_for(lambda: fleet.change("b", 2900).returncode == 0, "a change")
 
 
 def test_a_policy_keeps_the_one_region_that_machines_join(fleet: Servers) -> None:

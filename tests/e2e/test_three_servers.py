@@ -100,14 +100,17 @@ def put_back_snapshot(fleet: Servers) -> None:
     fleet.restart("a")
 
 
-def test_a_host_stops_a_snapshot_of_the_only_voter_from_going_on_alone(fleet: Servers) -> None:
+def test_a_snapshot_of_the_only_voter_takes_no_change_before_or_after_it_hears_a_host(fleet: Servers) -> None:
     assert fleet.change("a", 2900).returncode == 0
-    wait_for(lambda: "growth_proof" in (fleet.folder / "h1/registry").read_text(), "the host's news")
+    wait_for(lambda: (fleet.folder / "h1/registry").read_text().count("votes") == 3, "the host's news")
+    wait_for(lambda: fleet.ip("c") in (fleet.folder / "h1/part").read_text(), "the host's part")
     fleet.kill("a", "b", "c", "h1", "h2")
     put_back_snapshot(fleet)
     fleet.await_log("a")
+    refused = fleet.change("a", 2800, "--timeout", 1)
+    assert refused.returncode == 4 and "does not hear any of its hosts" in refused.stderr
     fleet.host("h1", "--join", fleet.ip("a"))
-    fleet.await_log("a", "A host has seen three servers vote")
+    fleet.await_log("a", "waits to hear from the others")
     assert fleet.change("a", 2800, "--timeout", 1).returncode == 4
     assert "ready\n" not in fleet.log("h1")
     for name in "b", "c":
@@ -116,10 +119,14 @@ def test_a_host_stops_a_snapshot_of_the_only_voter_from_going_on_alone(fleet: Se
     assert "deadline_ms = 2900" in fleet.tariff("a", "policy", "show", "--timeout", 60)
 
 
-def test_a_change_that_such_a_snapshot_took_unheard_is_lost_only_by_a_choice(fleet: Servers) -> None:
+def test_a_change_that_such_a_snapshot_took_on_an_operators_word_is_lost_only_by_a_choice(
+    fleet: Servers,
+) -> None:
     assert fleet.change("a", 2900).returncode == 0
     fleet.kill("a", "b", "c", "h1", "h2")
     put_back_snapshot(fleet)
+    fleet.await_log("a")
+    fleet.tariff("a", "machines", "recover", "--accept-loss")
     await_change(fleet, "a", 2800)
     for name in "b", "c":
         fleet.restart(name)
@@ -143,6 +150,11 @@ def test_without_a_majority_changes_are_refused_until_lost_servers_are_replaced(
     fleet.kill("a")
     for name in "a", "b":
         fleet.join(name, "c", "--replace")
+        fleet.await_log(name, "joined as")
+    fleet.await_log("b", "waits to hear from the others")
+    wait_for(lambda: "(2 of 3 voting)" in fleet.run("c", "status", "--timeout", 1).stderr, "the status")
+    assert fleet.change("c", 2800, "--timeout", 1).returncode in (4, 5)
+    fleet.tariff("c", "machines", "recover", "--accept-loss", "--timeout", 60)
     fleet.await_answer("a")
     fleet.await_voters("a", "b", "c")
     assert "deadline_ms = 2900" in fleet.tariff("a", "policy", "show")

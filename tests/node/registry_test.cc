@@ -1,9 +1,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <cerrno>
 #include <string>
 #include <vector>
 
+#include "tariff/join/refusal.h"
 #include "tariff/join/registry.h"
 #include "tariff/join/secret.h"
 #include "tariff/node/server/admission.h"
@@ -118,6 +120,77 @@ TEST(Registry, NoOldCopyUndoesAChangeInAnyOrder) {
   EXPECT_EQ(join::DigestOf(join::Merged(old, later)), digest);
   EXPECT_EQ(join::DigestOf(join::Merged(later, old)), digest);
   EXPECT_NE(join::DigestOf(join::Merged(old, {})), digest);
+}
+
+TEST(Registry, ASecondRevocationReplacesTheSecretsThatTheFirstKept) {
+  Registry registry = ThreeVotersAnd({"d"});
+  wire::joining::Request::Revoke retire;
+  retire.set_kind(Machine::SERVER);
+  retire.set_name("d");
+  retire.set_keep_secrets(true);
+  ASSERT_TRUE(Revoke(retire, registry).ok());
+  EXPECT_EQ(registry.server_secret(), 0);
+  for (int times = 0; times < 2; ++times) ASSERT_TRUE(RevokeServer("d", registry).ok());
+  EXPECT_EQ(registry.server_secret(), 1);
+  EXPECT_EQ(registry.host_secret(), 1);
+}
+
+TEST(Registry, AReplacedSecretNeitherBringsAVoterBackNorRevokesASoundOne) {
+  for (const char* name : {"b", "c"}) {
+    Registry stale = ThreeVotersAnd();
+    Registry current = stale;
+    ASSERT_TRUE(RevokeServer("c", current).ok());
+    ASSERT_TRUE(AdmitProvisionally(Server(name, "0"), stale).ok());
+    Registry both = join::Merged(current, stale);
+    Settle(both);
+    EXPECT_THAT(VoterIds(both), ElementsAre("a", "b"));
+  }
+}
+
+TEST(Registry, ASettledReplacementOutlastsLaterRevocations) {
+  Registry unsettled = ThreeVotersAnd({"d"});
+  ASSERT_TRUE(AdmitProvisionally(Server("b", "new"), unsettled).ok());
+  Registry later = unsettled;
+  Settle(later);
+  ASSERT_TRUE(RevokeServer("d", later).ok());
+  EXPECT_THAT(VoterIds(join::Merged(unsettled, later)), ElementsAre("a", "new", "c"));
+}
+
+TEST(Registry, AFullFleetTakesNoHostButReplacesAVoter) {
+  Registry registry = ThreeVotersAnd();
+  while (registry.machines_size() < kMostMachines)
+    registry.add_machines()->set_id(std::to_string(registry.machines_size()));
+  Machine host;
+  host.set_id("host");
+  EXPECT_TRUE(absl::IsResourceExhausted(Admit(host, /*replace=*/false, registry).status()));
+  EXPECT_TRUE(Admit(Server("b", "new"), /*replace=*/true, registry).ok());
+}
+
+TEST(Registry, HostsPartsBringBackRevocationsSecretsAndTheHostsThemselves) {
+  const Registry old = join::Merged(FleetOf({"a"}), {});
+  Registry later = old;
+  Machine host;
+  host.set_hardware("cpu");
+  for (const char* name : {"gone", "stays"}) {
+    host.set_id(name);
+    host.set_name(name);
+    (*Admit(host, /*replace=*/false, later))->add_serials(name);
+  }
+  wire::joining::Request::Revoke request;
+  request.set_name("gone");
+  ASSERT_TRUE(Revoke(request, later).ok());
+  EXPECT_TRUE(join::Covers(join::Merged(old, join::PartFor(later, "stays")), later));
+  EXPECT_TRUE(join::AreOfOneFleet(old, later));
+  EXPECT_FALSE(join::AreOfOneFleet(FleetOf({"other"}), later));
+}
+
+TEST(Refusal, NoFaultOfADiskPassesForOne) {
+  const absl::Status read_only = absl::ErrnoToStatus(EROFS, "cannot write");
+  ASSERT_TRUE(absl::IsPermissionDenied(read_only));
+  EXPECT_FALSE(absl::IsPermissionDenied(join::DeniedOnlyIfRefused(read_only)));
+  // As a server of release 0.6.0 would pass it on.
+  EXPECT_FALSE(join::IsRevocation(join::Refusal(read_only.message())));
+  EXPECT_TRUE(join::IsRevocation(join::DeniedOnlyIfRefused(join::Revoked(Server("a")))));
 }
 
 TEST(Departure, TheStoreGoesOnOnlyWithBothSoundLogsAndOnlyWithoutARevokedServer) {

@@ -1,11 +1,13 @@
 #include "tariff/disk/files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstring>
 #include <fstream>
+#include <tuple>
 
 #include "absl/strings/str_cat.h"
 
@@ -28,6 +30,18 @@ absl::Status Sync(const fs::path& path) {
 
 fs::path FolderOf(const fs::path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
 
+// Otherwise root, or a writer with another umask, would leave a file that its readers cannot open.
+absl::Status CopyAccess(const fs::path& from, const fs::path& to) {
+  struct stat old {};
+  if (stat(from.c_str(), &old) != 0) return absl::OkStatus();
+  const Descriptor file(open(to.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+  if (!file) return Failure("open", to);
+  // Only root may give a file away, and some file systems have neither owners nor modes.
+  std::ignore = fchown(file.get(), old.st_uid, old.st_gid);
+  std::ignore = fchmod(file.get(), old.st_mode & ACCESSPERMS);
+  return absl::OkStatus();
+}
+
 absl::Status Replace(fs::path path, const std::string& bytes, bool durably) {
   std::error_code error;
   const fs::file_type old = fs::status(path, error).type();
@@ -39,6 +53,7 @@ absl::Status Replace(fs::path path, const std::string& bytes, bool durably) {
   while (fs::is_symlink(path, error)) path = path.parent_path() / fs::read_symlink(path, error);
   const fs::path draft = absl::StrCat(path.string(), ".", gettid(), ".part");
   absl::Status status = WriteFile(draft, bytes);
+  if (status.ok()) status = CopyAccess(path, draft);
   if (status.ok() && durably) status = Sync(draft);
   if (status.ok() && rename(draft.c_str(), path.c_str()) != 0) status = Failure("write", path);
   if (status.ok()) return durably ? Sync(FolderOf(path)) : status;

@@ -2,6 +2,7 @@
 
 #include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
+#include "tariff/join/refusal.h"
 
 namespace tariff::join {
 namespace {
@@ -13,7 +14,8 @@ absl::StatusOr<Answer> AnswerIn(const std::string& address, const absl::StatusOr
   if (!body.ok()) return absl::UnavailableError(absl::StrCat(address, ": ", body.status().message()));
   Answer answer;
   if (!answer.ParseFromString(*body)) return absl::UnavailableError(address + " does not answer as a server");
-  if (answer.code() != 0) return absl::Status(static_cast<absl::StatusCode>(answer.code()), answer.error());
+  const absl::Status failure(static_cast<absl::StatusCode>(answer.code()), answer.error());
+  if (!failure.ok()) return absl::IsPermissionDenied(failure) ? Refusal(answer.error()) : failure;
   return answer;
 }
 
@@ -33,7 +35,7 @@ Exchange::Exchange(Loop& loop, std::unique_ptr<Stream> stream, std::string reque
 void Exchange::Reply(const absl::StatusOr<Answer>& answer) {
   if (!stream_) return;
   Answer whole = answer.value_or(Answer());
-  whole.set_code(static_cast<int>(answer.status().code()));
+  whole.set_code(static_cast<int>(DeniedOnlyIfRefused(answer.status()).code()));
   whole.set_error(std::string(answer.status().message()));
   stream_->Output() += LastResponse(200, "application/protobuf", whole.SerializeAsString());
   stream_->Finish();
@@ -90,6 +92,13 @@ absl::StatusOr<Answer> CallAndWait(const std::string& address, const TlsPtr& tru
   });
   loop.Run();
   return result;
+}
+
+SealedPart SealedPartIn(const Answer& answer) {
+  SealedPart part;
+  part.set_registry(answer.registry().SerializeAsString());
+  part.set_seal(answer.seal());
+  return part;
 }
 
 bool IsOfAnotherFleet(const absl::Status& failure) {

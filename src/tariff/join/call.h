@@ -5,6 +5,7 @@
 #include <string>
 
 #include "absl/status/statusor.h"
+#include "tariff/join/registry.h"
 #include "tariff/net/http_message.h"
 #include "tariff/net/stream.h"
 #include "tariff/wire/joining.pb.h"
@@ -52,6 +53,8 @@ std::unique_ptr<Exchange> Call(Loop& loop, const std::string& address, const Tls
                                std::function<void(absl::StatusOr<Answer>)> done);
 absl::StatusOr<Answer> CallAndWait(const std::string& address, const TlsPtr& trust, const Request& request,
                                    Duration timeout);
+
+SealedPart SealedPartIn(const Answer& answer);
 
 // Whether a call failed because another authority signed the server's certificate.
 bool IsOfAnotherFleet(const absl::Status& failure);

@@ -8,6 +8,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/disk/files.h"
 #include "tariff/join/call.h"
+#include "tariff/join/refusal.h"
 #include "tariff/join/secret.h"
 
 namespace tariff::join {
@@ -33,21 +34,21 @@ absl::StatusOr<TlsPtr> FetchAuthority(const MachineFolder& folder, const std::st
   if (!answer.ok()) return absl::UnavailableError(answer.status().message());
   const std::string& authority = (*answer->mutable_files())[kAuthorityFile];
   if (Sha256(authority) != secret.authority) {
-    return absl::PermissionDeniedError(
-        server + " is not of the fleet that this secret is for, so the secret was not sent");
+    return Refusal(server + " is not of the fleet that this secret is for, so the secret was not sent");
   }
   if (absl::Status kept = KeepPrivate(folder.certs() / kAuthorityFile, authority); !kept.ok()) return kept;
   return Tls::Anonymous(folder.certs(), "authority");
 }
 
 absl::StatusOr<Answer> Apply(const MachineFolder& folder, const std::string& server, const Secret& secret,
-                             bool replace) {
+                             const JoinOptions& options) {
   const absl::StatusOr<TlsPtr> trust = FetchAuthority(folder, server, secret);
   if (!trust.ok()) return trust.status();
   Request request;
   request.set_password(folder.identity().password());
   request.mutable_join()->set_secret(secret.key);
-  request.mutable_join()->set_replace(replace);
+  request.mutable_join()->set_replace(options.replace);
+  request.mutable_join()->set_accept_loss(options.accept_loss);
   *request.mutable_join()->mutable_machine() = folder.identity().machine();
   return CallAndWait(server, *trust, request, kCallTimeout);
 }
@@ -62,6 +63,7 @@ absl::Status Keep(const Answer& answer, MachineFolder& folder) {
   for (const auto& [name, text] : answer.files())
     kept.Update(KeepPrivate(folder.certs() / std::filesystem::path(name).filename(), text));
   if (kept.ok()) kept = folder.Merge(answer.registry());
+  if (kept.ok() && !answer.seal().empty()) kept = folder.SavePart(SealedPartIn(answer));
   if (kept.ok()) kept = SyncTree(folder.path());
   return kept.ok() ? folder.Save(identity) : kept;
 }
@@ -84,12 +86,14 @@ absl::Status Enrol(MachineFolder& folder, const Machine& machine, const JoinOpti
   if (absl::Status begun = folder.Begin(machine); !begun.ok()) return begun;
   std::string said;
   for (const Time limit = Now() + kKeepTrying;; std::this_thread::sleep_for(kPause)) {
-    const absl::StatusOr<Answer> answer = Apply(folder, *server, *secret, options.replace);
+    const absl::StatusOr<Answer> answer = Apply(folder, *server, *secret, options);
     if (answer.ok()) {
       spdlog::info("joined as {}, whose folder is {}", Describe(machine), folder.path().string());
+      for (const std::string& note : answer->notes()) spdlog::warn("{}", note);
       return Keep(*answer, folder);
     }
     const std::string why(answer.status().message());
+    if (absl::IsPermissionDenied(DeniedOnlyIfRefused(answer.status()))) return Refusal("cannot join: " + why);
     if (!absl::IsUnavailable(answer.status()) || Now() > limit)
       return {answer.status().code(), "cannot join: " + why};
     if (std::exchange(said, why) != why) spdlog::warn("waiting to join: {}", why);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "tariff/disk/state_folder.h"
+#include "tariff/join/refusal.h"
 #include "tariff/net/errands.h"
 #include "tariff/net/log.h"
 
@@ -13,15 +14,29 @@ namespace tariff::join {
 namespace {
 
 constexpr Duration kPeriod = std::chrono::seconds(3);
-// For a server that is silent. It is within the time for which a sole voter listens at its start.
+// For a server that is silent. It is within the time for which a voter listens at its start.
 constexpr Duration kAskPeriod = std::chrono::milliseconds(500);
 // A dead server delays a host's start by this much.
 constexpr Duration kTimeoutAtStart = std::chrono::seconds(1);
+
+// The host goes on with what it has in memory.
+void Keep(MachineFolder& folder, const Registry& registry, const SealedPart& part) {
+  absl::Status kept = folder.Merge(registry);
+  if (!part.seal().empty()) kept.Update(folder.SavePart(part));
+  if (!kept.ok()) WarnRarely(std::string(kept.message()));
+}
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<JoinedHost>> JoinedHost::Open(const JoinOptions& options,
                                                              const Machine& host) {
+  auto started = Start(options, host);
+  if (!started.ok()) return DeniedOnlyIfRefused(started.status());
+  return started;
+}
+
+absl::StatusOr<std::unique_ptr<JoinedHost>> JoinedHost::Start(const JoinOptions& options,
+                                                              const Machine& host) {
   const absl::StatusOr<std::string> server = ServerAddress(options.server);
   if (!server.ok()) return server.status();
   auto folder = MachineFolder::Open(options.data.empty() ? StateFolder("host-" + host.name()) : options.data);
@@ -36,17 +51,29 @@ absl::StatusOr<std::unique_ptr<JoinedHost>> JoinedHost::Open(const JoinOptions& 
   made->folder_ = *std::move(folder);
   made->trust_ = *trust;
   made->registry_ = made->folder_->registry();
+  made->part_ = made->folder_->ReadPart();
   if (absl::Status current = joined ? made->CatchUp(*server) : absl::OkStatus(); !current.ok())
     return current;
   return made;
 }
 
-Request JoinedHost::Question() const {
+Request JoinedHost::Question(bool with_part) const {
   Request request;
   request.set_password(folder_->identity().password());
   request.mutable_sync()->set_digest(DigestOf(registry_));
-  request.mutable_sync()->set_growth_proof(registry_.growth_proof());
+  request.mutable_sync()->set_wants_seal(part_.seal().empty());
+  if (with_part) *request.mutable_sync()->mutable_part() = part_;
   return request;
+}
+
+// Returns whether the server has yet to see that it knows all that this host does.
+bool JoinedHost::TakeIn(const Answer& answer) {
+  registry_ = Merged(registry_, answer.registry());
+  if (answer.seal().empty()) return false;
+  Registry sealed;
+  if (!sealed.ParseFromString(part_.registry()) || Covers(answer.registry(), sealed))
+    part_ = SealedPartIn(answer);
+  return true;
 }
 
 absl::Status JoinedHost::CatchUp(const std::string& first) {
@@ -54,12 +81,13 @@ absl::Status JoinedHost::CatchUp(const std::string& first) {
   std::erase(servers, first);
   servers.insert(servers.begin(), first);
   for (const std::string& server : servers) {
-    const absl::StatusOr<Answer> answer = CallAndWait(server, trust_, Question(), kTimeoutAtStart);
-    if (absl::IsPermissionDenied(answer.status())) return answer.status();
+    const absl::StatusOr<Answer> answer =
+        CallAndWait(server, trust_, Question(/*with_part=*/true), kTimeoutAtStart);
+    if (IsRevocation(answer.status())) return answer.status();
     if (answer.ok()) {
-      absl::Status merged = folder_->Merge(answer->registry());
-      registry_ = folder_->registry();
-      return merged;
+      if (TakeIn(*answer)) silent_.insert(server);
+      Keep(*folder_, registry_, part_);
+      return absl::OkStatus();
     }
     silent_.insert(server);
     spdlog::warn("{}", IsOfAnotherFleet(answer.status()) ? server + " is a server of another fleet"
@@ -84,30 +112,40 @@ void JoinedHost::AskDue(Time now, Loop& loop) {
     Ask(servers[++turn_ % servers.size()], loop);
   }
   for (const std::string& server : servers) {
-    if (silent_.contains(server)) Ask(server, loop);
+    // One that has gone back may not know this host without its part.
+    if (silent_.contains(server)) Ask(server, loop, /*with_part=*/true);
   }
 }
 
-void JoinedHost::Ask(const std::string& server, Loop& loop) {
+void JoinedHost::Ask(const std::string& server, Loop& loop, bool with_part) {
   if (calls_.contains(server)) return;
-  calls_[server] = Call(loop, server, trust_, Question(), kPeriod, [this, &loop, server](const auto& answer) {
-    OnAnswer(server, answer);
-    if (!outcome_.ok()) loop.Stop();
-  });
+  const auto on_answer = [this, &loop, server, with_part](const absl::StatusOr<Answer>& answer) {
+    calls_.erase(server);
+    if (IsRevocation(answer.status())) {
+      outcome_ = answer.status();
+      return loop.Stop();
+    }
+    if (!answer.ok()) {
+      silent_.insert(server);
+      return;
+    }
+    silent_.erase(server);
+    const std::string before = DigestOf(registry_);
+    // After news, the server has yet to see this host's new digest.
+    if (TakeIn(*answer) && (!with_part || DigestOf(registry_) != before))
+      Ask(server, loop, /*with_part=*/true);
+    Save();
+  };
+  calls_[server] = Call(loop, server, trust_, Question(with_part), kPeriod, on_answer);
 }
 
-void JoinedHost::OnAnswer(const std::string& server, const absl::StatusOr<Answer>& answer) {
-  calls_.erase(server);
-  if (absl::IsPermissionDenied(answer.status())) outcome_ = answer.status();
-  if (!answer.ok()) {
-    silent_.insert(server);
-    return;
-  }
-  silent_.erase(server);
-  registry_ = Merged(registry_, answer->registry());
-  RunErrand([folder = folder_, registry = registry_] {
-    if (const absl::Status kept = folder->Merge(registry); !kept.ok())
-      WarnRarely(std::string(kept.message()));
+// One errand at a time, so that no older part is written last. The next answer makes up for one left out.
+void JoinedHost::Save() {
+  folder_->Heed(registry_);
+  if (saving_->exchange(true)) return;
+  RunErrand([folder = folder_, registry = registry_, part = part_, saving = saving_] {
+    Keep(*folder, registry, part);
+    *saving = false;
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <set>
@@ -27,23 +28,28 @@ class JoinedHost {
 
  private:
   JoinedHost() = default;
-  Request Question() const;
+  static absl::StatusOr<std::unique_ptr<JoinedHost>> Start(const JoinOptions& options, const Machine& host);
+  Request Question(bool with_part) const;
+  bool TakeIn(const Answer& answer);
   absl::Status CatchUp(const std::string& first);
   void AskDue(Time now, Loop& loop);
-  void Ask(const std::string& server, Loop& loop);
-  void OnAnswer(const std::string& server, const absl::StatusOr<Answer>& answer);
+  void Ask(const std::string& server, Loop& loop, bool with_part = false);
+  void Save();
 
   std::shared_ptr<MachineFolder> folder_;
   TlsPtr trust_;
   // What the folder holds or is about to, so that the loop never waits for the disk.
   Registry registry_;
+  // The newest that a server has sealed.
+  SealedPart part_;
+  // Set while an errand writes the folder.
+  const std::shared_ptr<std::atomic<bool>> saving_ = std::make_shared<std::atomic<bool>>();
   size_t turn_ = 0;
   std::unique_ptr<Timer> timer_;
   Time turn_at_ = kLongAgo;
   // By address.
   std::map<std::string, std::unique_ptr<Exchange>> calls_;
-  // Those that did not answer when last asked. One may return from an old snapshot, and must then hear of the
-  // fleet's growth before it goes on alone.
+  // Those to ask again soon, as a rule since they did not answer. One that returns may wait to hear a host.
   std::set<std::string> silent_;
   absl::Status outcome_;
 };

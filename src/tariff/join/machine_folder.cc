@@ -7,12 +7,17 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
+#include <iterator>
 #include <thread>
+#include <vector>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "tariff/disk/files.h"
+#include "tariff/join/refusal.h"
 #include "tariff/join/secret.h"
 #include "tariff/net/revocation.h"
 
@@ -23,6 +28,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kIdentityFile = "identity";
 constexpr const char* kRegistryFile = "registry";
+constexpr const char* kPartFile = "part";
 // A store member that was killed with its server may take a moment to end.
 constexpr int kLockTries = 50;
 constexpr auto kLockPause = std::chrono::milliseconds(30);
@@ -71,7 +77,8 @@ absl::Status MakeOwn(const fs::path& folder) {
     return absl::InvalidArgumentError(
         absl::StrCat(folder.string(), " belongs to user ", facts.st_uid, "; run this as that user"));
   }
-  if (chmod(folder.c_str(), S_IRWXU) == 0) return absl::OkStatus();
+  // A disk that is read-only refuses even a chmod that changes nothing.
+  if ((facts.st_mode & ALLPERMS) == S_IRWXU || chmod(folder.c_str(), S_IRWXU) == 0) return absl::OkStatus();
   return absl::ErrnoToStatus(errno, "cannot use " + folder.string());
 }
 
@@ -139,9 +146,11 @@ absl::Status MachineFolder::CheckIs(const Machine& wanted) const {
   };
   if (wanted.kind() != own.kind() || !fits(wanted.name(), own.name()) ||
       !fits(wanted.address(), own.address()) || !fits(wanted.hardware(), own.hardware())) {
+    const bool renamed = wanted.kind() == own.kind() && !fits(wanted.name(), own.name());
     return absl::FailedPreconditionError(absl::StrCat(
         path_.string(), " is the folder of ", Describe(own), own.hardware().empty() ? "" : " of class ",
-        own.hardware(), "; another machine must join from an empty folder, and not from a copy"));
+        own.hardware(), "; another machine must join from an empty folder, and not from a copy",
+        renamed ? ". If this machine has only been renamed, give --name " + own.name() : ""));
   }
   const Registry known = registry();
   const Machine* entry = FindById(known, own.id());
@@ -153,33 +162,53 @@ Registry MachineFolder::registry() const {
   return registry_;
 }
 
-absl::Status MachineFolder::Merge(const Registry& more) {
-  absl::Status kept = WriteMerged(more);
-  if (!kept.ok()) KeepUnwritten(certs() / "ca.crt", {more.revocations().begin(), more.revocations().end()});
-  return kept;
+void MachineFolder::Heed(const Registry& more) {
+  const std::lock_guard lock(mutex_);
+  Registry all = Merged(registry_, more);
+  std::vector<std::string> added;
+  std::ranges::set_difference(all.revocations(), registry_.revocations(), std::back_inserter(added));
+  KeepUnwritten(certs() / "ca.crt", added);
+  registry_ = std::move(all);
 }
 
-absl::Status MachineFolder::WriteMerged(const Registry& more) {
-  const std::lock_guard lock(mutex_);
+absl::Status MachineFolder::Merge(const Registry& more) {
+  Heed(more);
+  return Flush();
+}
+
+absl::Status MachineFolder::Flush() {
+  const std::lock_guard lock(disk_mutex_);
   const absl::StatusOr<Descriptor> turn = LockRevocations(certs());
   if (!turn.ok()) return turn.status();
   const absl::StatusOr<std::string> authority = ReadFile(certs() / kAuthorityFile);
   if (!authority.ok()) return authority.status();
-  const auto trusted_by = [&](const Registry& registry) {
-    return *authority + absl::StrJoin(registry.revocations(), "");
-  };
-  Registry by_hand;
-  if (const std::string trusted = ReadFile(certs() / "ca.crt").value_or("");
-      trusted != trusted_by(registry_)) {
-    for (std::string& line : RevocationsIn(trusted)) by_hand.add_revocations(std::move(line));
+  absl::StatusOr<std::string> trusted = ReadFile(certs() / "ca.crt");
+  if (absl::IsNotFound(trusted.status())) trusted = "";
+  if (trusted.ok() && *trusted != trusted_) {
+    Registry by_hand;
+    for (std::string& line : RevocationsIn(*trusted)) by_hand.add_revocations(std::move(line));
+    Heed(by_hand);
   }
-  Registry all = Merged(Merged(registry_, more), by_hand);
-  if (all.SerializeAsString() != registry_.SerializeAsString()) {
+  const Registry all = registry();
+  if (std::string bytes = all.SerializeAsString(); bytes != written_) {
     if (absl::Status written = Write(path_ / kRegistryFile, all); !written.ok()) return written;
-    registry_ = std::move(all);
+    written_ = std::move(bytes);
   }
-  return KeepPrivate(certs() / "ca.crt", trusted_by(registry_));
+  // A file that cannot be read may hold a revocation, so it stays.
+  if (!trusted.ok()) return trusted.status();
+  // An operator may have added other authorities, and their lists.
+  const std::string others = WithoutRevocations(*trusted);
+  trusted_ = absl::StrCat(absl::StrContains(others, *authority) ? others : *authority,
+                          absl::StrJoin(all.revocations(), ""));
+  return KeepPrivate(certs() / "ca.crt", trusted_);
 }
+
+SealedPart MachineFolder::ReadPart() const {
+  SealedPart part;
+  return Read(path_ / kPartFile, part).ok() ? part : SealedPart();
+}
+
+absl::Status MachineFolder::SavePart(const SealedPart& part) { return Write(path_ / kPartFile, part); }
 
 absl::Status KeepPrivate(const fs::path& file, const std::string& text) {
   if (const absl::StatusOr<std::string> held = ReadFile(file); held.ok() && *held == text)

@@ -20,6 +20,7 @@ inline constexpr const char* kAuthorityFile = "authority.crt";
 // one the identity. The folder is its user's alone, and holds:
 // - `identity`, which is written first, and again once the rest is there;
 // - `registry`, this machine's copy;
+// - `part`, on a host: the newest part of the registry that a server has sealed;
 // - `certs`, its credentials;
 // - `lock`, held by the process that runs from it.
 class MachineFolder {
@@ -41,20 +42,32 @@ class MachineFolder {
   absl::Status CheckIs(const Machine& wanted) const;
 
   Registry registry() const;
-  // Adds this to the registry, with any revocation that `tariff certs` has put in ca.crt. Then it brings
-  // ca.crt up to date. If that fails, this process heeds the revocations all the same.
+  // Adds this to the registry. The process heeds it at once, its revocations too, and touches no disk.
+  void Heed(const Registry& more);
+  // Adds any revocation that `tariff certs` has put in ca.crt, and brings that and the registry's file up to
+  // date.
+  absl::Status Flush();
+  // Both of those.
   absl::Status Merge(const Registry& more);
+
+  // Empty if none can be read.
+  SealedPart ReadPart() const;
+  absl::Status SavePart(const SealedPart& part);
 
  private:
   explicit MachineFolder(const std::filesystem::path& path);
   absl::Status Load();
-  absl::Status WriteMerged(const Registry& more);
 
   const std::filesystem::path path_;
   Descriptor lock_;
   Identity identity_;
+  // Never held while a file is touched, since a disk may hang.
   mutable std::mutex mutex_;
   Registry registry_;
+  std::mutex disk_mutex_;
+  // What the registry's file holds, serialized, and ca.crt, as of the last Flush.
+  std::string written_;
+  std::string trusted_;
 };
 
 // Writes a file that only its user can read, unless it already holds that.

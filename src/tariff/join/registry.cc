@@ -5,6 +5,7 @@
 #include <set>
 
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
 #include "tariff/join/secret.h"
 #include "tariff/net/address.h"
 
@@ -44,6 +45,10 @@ std::string Describe(const Machine& machine) {
                       machine.address().empty() ? "" : " at ", machine.address());
 }
 
+std::string Describe(const std::vector<Machine>& machines) {
+  return absl::StrJoin(machines, ", ", [](std::string* text, const Machine& one) { *text += Describe(one); });
+}
+
 Registry Merged(const Registry& a, const Registry& b) {
   Registry all;
   std::map<std::string, Machine> machines;
@@ -52,28 +57,44 @@ Registry Merged(const Registry& a, const Registry& b) {
       Machine& kept = machines.try_emplace(machine.id(), machine).first->second;
       kept.set_votes(kept.votes() || machine.votes());
       kept.set_revoked(kept.revoked() || machine.revoked());
+      kept.set_secrets_replaced(kept.secrets_replaced() || machine.secrets_replaced());
+      kept.set_accepts_loss(kept.accepts_loss() || machine.accepts_loss());
+      kept.set_settled(kept.settled() || machine.settled());
+      kept.set_secret(std::max(kept.secret(), machine.secret()));
+      Unite(machine.replaces(), *kept.mutable_replaces());
       Unite(machine.serials(), *kept.mutable_serials());
     }
     Unite(part->revocations(), *all.mutable_revocations());
   }
-  for (auto& [id, machine] : machines) *all.add_machines() = std::move(machine);
   all.set_region(std::max(a.region(), b.region()));
   all.set_growth_proof(std::max(a.growth_proof(), b.growth_proof()));
   all.set_host_secret(std::max(a.host_secret(), b.host_secret()));
   all.set_server_secret(std::max(a.server_secret(), b.server_secret()));
+  for (auto& [id, machine] : machines) {
+    if (IsProvisional(machine) && machine.secret() < all.server_secret()) machine.set_revoked(true);
+    *all.add_machines() = std::move(machine);
+  }
   return all;
 }
 
 std::string DigestOf(const Registry& registry) { return Sha256(registry.SerializeAsString()); }
 
+bool Covers(const Registry& all, const Registry& part) {
+  return Merged(all, part).SerializeAsString() == all.SerializeAsString();
+}
+
+bool AreOfOneFleet(const Registry& a, const Registry& b) {
+  return std::ranges::any_of(a.machines(), [&](const Machine& machine) {
+    return machine.votes() && FindById(b, machine.id()) != nullptr;
+  });
+}
+
 Registry PartFor(const Registry& registry, const std::string& host_id) {
-  Registry part;
-  part.set_region(registry.region());
-  part.set_growth_proof(registry.growth_proof());
-  *part.mutable_revocations() = registry.revocations();
+  Registry part = registry;
+  part.clear_machines();
   for (const Machine& machine : registry.machines()) {
-    if (machine.kind() == Machine::SERVER || machine.id() == host_id)
-      (*part.add_machines() = machine).clear_serials();
+    if (machine.kind() == Machine::SERVER || machine.id() == host_id || machine.revoked())
+      *part.add_machines() = machine;
   }
   return part;
 }
@@ -112,12 +133,16 @@ std::vector<std::string> AddressesOf(const std::vector<Machine>& servers, Port p
   std::vector<std::string> addresses;
   addresses.reserve(servers.size());
   for (const Machine& server : servers) addresses.push_back(AddressOf(server.address(), port));
+  addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
   return addresses;
 }
 
-absl::Status Revoked(const Machine& machine) {
-  return absl::PermissionDeniedError(Describe(machine) +
-                                     " has been revoked or replaced; to join again, give it an empty folder");
+std::map<std::string, bool> VoterHistory(const Registry& registry) {
+  std::map<std::string, bool> history;
+  for (const Machine& machine : registry.machines()) {
+    if (machine.votes()) history[machine.address()] |= !machine.revoked();
+  }
+  return history;
 }
 
 }  // namespace tariff::join

@@ -3,15 +3,17 @@
 #include <fcntl.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
+#include <sys/stat.h>
 #include <unistd.h>
-
-#include <regex>
 
 #include <fstream>
 #include <iterator>
+#include <regex>
 #include <set>
+
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "tariff/disk/descriptor.h"
 #include "tariff/mesh/host_credential.h"
 #include "tariff/net/address.h"
 #include "tariff/net/key_pair.h"
@@ -100,8 +102,13 @@ absl::StatusOr<KeyPair> Issue(const Subject& subject, const KeyPair* issuer,
   bool ok = made.key && BN_rand(serial.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1;
   BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate));
   X509_set_version(certificate, X509_VERSION_3);
-  // From yesterday, for machines whose clocks are behind.
+  // From yesterday, for machines whose clocks are behind. A credential begins with its authority, since the
+  // clock of the machine that issues it may be ahead.
   X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);
+  if (const ASN1_TIME* start = X509_get0_notBefore(signer.certificate.get());
+      ASN1_TIME_compare(start, X509_get0_notBefore(certificate)) < 0) {
+    X509_set1_notBefore(certificate, start);
+  }
   X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr);
   // As plain strings, since a host's name may pass the 64 letters to which OpenSSL would hold it.
   for (const auto& [field, text] : {std::pair("O", "Tariff"), std::pair("OU", subject.kind.c_str()),
@@ -153,6 +160,18 @@ absl::Status Save(const fs::path& stem, const KeyPair& pair) {
   if (!status.ok()) return status;
   return Create(stem.string() + ".crt", 0644,
                 [&](FILE* file) { return PEM_write_X509(file, pair.certificate.get()); });
+}
+
+// Root makes keys in the folder of a server that runs as another user, who must be able to read them. That
+// user has the authority's key, and so gains nothing.
+void GiveToOwnerOf(const fs::path& authority_key, const fs::path& folder, const fs::path& file) {
+  struct stat owner {};
+  if (stat(authority_key.c_str(), &owner) != 0 || owner.st_uid == geteuid()) return;
+  Descriptor above(open(folder.c_str(), O_PATH | O_CLOEXEC));
+  for (const fs::path& name : file) {
+    above = Descriptor(openat(above.get(), name.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    if (!above || fchown(above.get(), owner.st_uid, owner.st_gid) != 0) return;
+  }
 }
 
 absl::Status CheckCovers(const fs::path& stem, X509* certificate, const std::vector<std::string>& hosts) {
@@ -212,6 +231,8 @@ absl::StatusOr<bool> Ensure(const fs::path& folder, const Subject& subject, cons
   const absl::StatusOr<KeyPair> pair = Issue(subject, subject.issuer.empty() ? nullptr : &issuer, hosts);
   if (!pair.ok()) return pair.status();
   if (absl::Status saved = Save(stem, *pair); !saved.ok()) return saved;
+  for (const char* ending : {".key", ".crt"})
+    GiveToOwnerOf(folder / (subject.issuer + ".key"), folder, subject.file + ending);
   return true;
 }
 

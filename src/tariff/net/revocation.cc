@@ -49,6 +49,11 @@ std::string LineOf(const X509_CRL* list) {
   return absl::StrCat(kLinePrefix, absl::Base64Escape(encoded), "\n");
 }
 
+std::string HexOf(const ASN1_INTEGER* serial) {
+  const unsigned char* bytes = ASN1_STRING_get0_data(serial);
+  return absl::BytesToHexString(std::string(bytes, bytes + ASN1_STRING_length(serial)));
+}
+
 List ParseList(absl::string_view base64) {
   std::string encoded;
   if (!absl::Base64Unescape(base64, &encoded)) encoded.clear();
@@ -124,17 +129,16 @@ absl::Status Revoke(const std::filesystem::path& folder, const std::filesystem::
   if (!turn.ok()) return turn.status();
   const absl::StatusOr<std::string> before = ReadFile(authority + ".crt");
   if (!before.ok()) return before.status();
-  return WriteDurably(authority + ".crt", WithListsAsLines(*before, key.get()) + list);
+  const std::string lists = WithListsAsLines(*before, key.get());
+  const bool listed = SerialsRevokedIn(lists).contains(HexOf(X509_get0_serialNumber(revoked.get())));
+  return WriteDurably(authority + ".crt", listed ? lists : lists + list);
 }
 
 std::string SerialOf(const std::string& certificate) {
   const std::unique_ptr<BIO, decltype(&BIO_free)> text(BIO_new_mem_buf(certificate.c_str(), -1), BIO_free);
   const std::unique_ptr<X509, decltype(&X509_free)> read(
       PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
-  if (!read) return "";
-  const ASN1_INTEGER* serial = X509_get0_serialNumber(read.get());
-  const unsigned char* bytes = ASN1_STRING_get0_data(serial);
-  return absl::BytesToHexString(std::string(bytes, bytes + ASN1_STRING_length(serial)));
+  return read ? HexOf(X509_get0_serialNumber(read.get())) : "";
 }
 
 absl::StatusOr<std::string> RevocationOf(const std::filesystem::path& folder, const std::string& serial) {
@@ -154,6 +158,26 @@ std::vector<std::string> RevocationsIn(const std::string& text) {
       lines.push_back(absl::StrCat(kLinePrefix, line, "\n"));
   }
   return lines;
+}
+
+std::string WithoutRevocations(const std::string& text) {
+  std::string rest;
+  for (const absl::string_view line : absl::StrSplit(absl::StripSuffix(text, "\n"), '\n')) {
+    if (!absl::StartsWith(line, kLinePrefix)) absl::StrAppend(&rest, line, "\n");
+  }
+  return rest;
+}
+
+std::set<std::string> SerialsRevokedIn(const std::string& text) {
+  std::set<std::string> serials;
+  for (absl::string_view line : absl::StrSplit(text, '\n')) {
+    if (!absl::ConsumePrefix(&line, kLinePrefix)) continue;
+    const List list = ParseList(line);
+    const STACK_OF(X509_REVOKED)* entries = list ? X509_CRL_get_REVOKED(list.get()) : nullptr;
+    for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index)
+      serials.insert(HexOf(X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, index))));
+  }
+  return serials;
 }
 
 absl::StatusOr<Descriptor> LockRevocations(const std::filesystem::path& folder) {

@@ -3,6 +3,7 @@
 #include <openssl/types.h>
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,7 +17,7 @@ namespace tariff {
 // lists is a line between the blocks, where RFC 7468 allows any text.
 
 // Adds a list that names `certificate` to ca.crt in `folder`, signed with ca.key. That key's lists in PEM
-// become lines too.
+// become lines too. A certificate that a line already names changes nothing.
 absl::Status Revoke(const std::filesystem::path& folder, const std::filesystem::path& certificate);
 
 // The serial number of a certificate in PEM, in hexadecimal. Empty if it cannot be read.
@@ -25,6 +26,10 @@ std::string SerialOf(const std::string& certificate);
 absl::StatusOr<std::string> RevocationOf(const std::filesystem::path& folder, const std::string& serial);
 // The undamaged ones in the text of a ca.crt, each with its newline.
 std::vector<std::string> RevocationsIn(const std::string& text);
+// The rest of that text.
+std::string WithoutRevocations(const std::string& text);
+// The serial numbers that those name, as SerialOf gives them.
+std::set<std::string> SerialsRevokedIn(const std::string& text);
 // Writers of ca.crt hold this, or each would drop the others' revocations.
 absl::StatusOr<Descriptor> LockRevocations(const std::filesystem::path& folder);
 

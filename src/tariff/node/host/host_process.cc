@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/join/joined_host.h"
+#include "tariff/join/refusal.h"
 #include "tariff/mesh/host_credential.h"
 #include "tariff/net/signal_watch.h"
 #include "tariff/node/host/guarded_host.h"
@@ -73,7 +74,7 @@ absl::StatusOr<HostProcess> HostProcess::Join(HostOptions options) {
   host.coordinators = join::AddressesOf(join::Voters(registry), join::Port::kCoordinator);
   host.matchers = join::AddressesOf(join::Servers(registry), join::Port::kMatcher);
   absl::StatusOr<HostProcess> process = Make(options);
-  if (!process.ok()) return process;
+  if (!process.ok()) return join::DeniedOnlyIfRefused(process.status());
   process->joined_ = *std::move(joined);
   process->joined_->Follow(process->node_->loop());
   return process;

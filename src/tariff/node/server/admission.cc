@@ -1,11 +1,13 @@
 #include "tariff/node/server/admission.h"
 
 #include <algorithm>
+#include <functional>
 #include <vector>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "tariff/join/refusal.h"
 #include "tariff/net/address.h"
 #include "tariff/policy/validate.h"
 
@@ -17,12 +19,7 @@ using join::Describe;
 // Each repeated request adds some.
 constexpr int kMostSerials = 32;
 
-// A name can have two entries, as join::Voters explains.
-void RevokeName(const Machine& holder, Registry& registry) {
-  for (Machine& machine : *registry.mutable_machines()) {
-    if (machine.kind() == holder.kind() && machine.name() == holder.name()) machine.set_revoked(true);
-  }
-}
+bool AreNamesakes(const Machine& a, const Machine& b) { return a.kind() == b.kind() && a.name() == b.name(); }
 
 Machine& EntryOf(const std::string& id, Registry& registry) {
   return *std::ranges::find(*registry.mutable_machines(), id, &Machine::id);
@@ -62,6 +59,49 @@ absl::Status CheckAddress(const Machine& server, const Machine* replaced, const 
   return absl::OkStatus();
 }
 
+// Returns the machine's entry, which is provisional if it is new and takes another's name.
+absl::StatusOr<Machine*> Enter(const Machine& machine, bool replace, Registry& registry) {
+  if (const Machine* known = join::FindById(registry, machine.id())) {
+    if (known->revoked()) return join::Revoked(*known);
+    if (known->serials_size() < kMostSerials) return &EntryOf(machine.id(), registry);
+    return absl::ResourceExhaustedError("it has asked too often; join from an empty folder with --replace");
+  }
+  if (registry.machines_size() >=
+      kMostMachines + (machine.kind() == Machine::SERVER ? kMostMoreServers : 0)) {
+    return absl::ResourceExhaustedError(
+        absl::StrCat("a fleet of servers admits ", kMostMachines, " machines in its life, and this one has"));
+  }
+  if (absl::Status formed = CheckForm(machine); !formed.ok()) return formed;
+  const Machine* holder = join::FindByName(registry, machine.kind(), machine.name());
+  if (holder != nullptr && !replace) {
+    return absl::FailedPreconditionError(
+        Describe(*holder) +
+        " has already joined. Start that one from its folder, or give this one another --name. If the folder "
+        "is lost, add --replace");
+  }
+  if (machine.kind() == Machine::SERVER) {
+    if (absl::Status fits = CheckAddress(machine, holder, registry); !fits.ok()) return fits;
+  }
+  // Field by field, since the joiner may state nothing else.
+  Machine entry;
+  entry.set_id(machine.id());
+  entry.set_kind(machine.kind());
+  entry.set_name(machine.name());
+  entry.set_address(machine.address());
+  entry.set_hardware(machine.hardware());
+  entry.set_votes(holder != nullptr && holder->votes());
+  if (entry.votes() && join::Voters(registry).size() == 1) {
+    return absl::FailedPreconditionError(Describe(*holder) +
+                                         " had the only copy of the store; restore its folder");
+  }
+  // A name can have two entries, as join::Voters explains.
+  for (const Machine& other : registry.machines()) {
+    if (AreNamesakes(other, entry) && !other.revoked()) entry.add_replaces(other.id());
+  }
+  if (holder != nullptr) entry.set_secret(registry.server_secret());
+  return &(*registry.add_machines() = std::move(entry));
+}
+
 }  // namespace
 
 absl::Status CheckServersCanRun(const wire::Policy& policy, const std::string& region) {
@@ -82,58 +122,65 @@ absl::Status FitToPolicy(const wire::Policy& policy, Machine& host) {
 }
 
 absl::StatusOr<Machine*> Admit(const Machine& machine, bool replace, Registry& registry) {
-  if (const Machine* known = join::FindById(registry, machine.id())) {
-    if (known->revoked()) return join::Revoked(*known);
-    if (known->serials_size() < kMostSerials) return &EntryOf(machine.id(), registry);
-    return absl::ResourceExhaustedError("it has asked too often; join from an empty folder with --replace");
+  const bool known = join::FindById(registry, machine.id()) != nullptr;
+  absl::StatusOr<Machine*> entry = Enter(machine, replace, registry);
+  if (!entry.ok() || known) return entry;
+  for (const std::string& id : (*entry)->replaces()) EntryOf(id, registry).set_revoked(true);
+  (*entry)->clear_replaces();
+  (*entry)->clear_secret();
+  return entry;
+}
+
+absl::StatusOr<Machine*> AdmitProvisionally(const Machine& machine, Registry& registry) {
+  return Enter(machine, /*replace=*/true, registry);
+}
+
+void Settle(Registry& registry) {
+  std::set<std::string> replaced;
+  for (Machine& machine : *registry.mutable_machines()) {
+    if (!join::IsProvisional(machine)) continue;
+    machine.set_settled(true);
+    replaced.insert(machine.replaces().begin(), machine.replaces().end());
   }
-  if (registry.machines_size() >= kMostMachines) {
-    return absl::ResourceExhaustedError(
-        absl::StrCat("a fleet of servers admits ", kMostMachines, " machines in its life, and this one has"));
+  for (Machine& machine : *registry.mutable_machines()) {
+    if (replaced.contains(machine.id())) machine.set_revoked(true);
   }
-  if (absl::Status formed = CheckForm(machine); !formed.ok()) return formed;
-  const Machine* holder = join::FindByName(registry, machine.kind(), machine.name());
-  if (holder != nullptr && !replace) {
-    return absl::FailedPreconditionError(
-        Describe(*holder) +
-        " has already joined. Start that one from its folder, or give this one another --name. If the folder "
-        "is lost, add --replace");
+}
+
+void AcceptLoss(Registry& registry) {
+  for (Machine& machine : *registry.mutable_machines()) {
+    if (join::IsProvisional(machine)) machine.set_accepts_loss(true);
   }
-  if (machine.kind() == Machine::SERVER) {
-    if (absl::Status fits = CheckAddress(machine, holder, registry); !fits.ok()) return fits;
-  }
-  Machine entry = machine;
-  entry.set_votes(holder != nullptr && holder->votes());
-  if (entry.votes() && join::Voters(registry).size() == 1) {
-    return absl::FailedPreconditionError(Describe(*holder) +
-                                         " had the only copy of the store; restore its folder");
-  }
-  entry.DiscardUnknownFields();
-  entry.clear_revoked();
-  entry.clear_serials();
-  if (holder != nullptr) RevokeName(*holder, registry);
-  return &(*registry.add_machines() = std::move(entry));
 }
 
 absl::Status Revoke(const wire::joining::Request::Revoke& request, Registry& registry) {
-  const Machine* machine = join::FindByName(registry, request.kind(), request.name());
-  if (machine == nullptr) {
-    const bool done = std::ranges::any_of(registry.machines(), [&](const Machine& one) {
-      return one.kind() == request.kind() && one.name() == request.name();
-    });
-    return done ? absl::OkStatus()
-                : absl::NotFoundError(absl::StrCat("no ", join::WordFor(request.kind()), " is named ",
-                                                   request.name(), "; see `tariff machines list`"));
+  std::vector<Machine*> named;
+  for (Machine& machine : *registry.mutable_machines()) {
+    if (machine.kind() == request.kind() && machine.name() == request.name()) named.push_back(&machine);
   }
-  if (machine->votes() && join::Voters(registry).size() < kVoters) {
-    return absl::FailedPreconditionError("the fleet cannot spare the vote of " + Describe(*machine) +
+  if (named.empty()) {
+    return absl::NotFoundError(absl::StrCat("no ", join::WordFor(request.kind()), " is named ",
+                                            request.name(), "; see `tariff machines list`"));
+  }
+  const Machine* holder = join::FindByName(registry, request.kind(), request.name());
+  if (holder != nullptr && holder->votes() && join::Voters(registry).size() < kVoters) {
+    return absl::FailedPreconditionError("the fleet cannot spare the vote of " + Describe(*holder) +
                                          "; first join servers until three vote");
   }
-  RevokeName(*machine, registry);
-  if (request.keep_secrets()) return absl::OkStatus();
+  for (Machine* machine : named) machine->set_revoked(true);
+  if (request.keep_secrets() || std::ranges::all_of(named, &Machine::secrets_replaced))
+    return absl::OkStatus();
+  for (Machine* machine : named) machine->set_secrets_replaced(true);
   registry.set_host_secret(registry.host_secret() + 1);
   if (request.kind() == Machine::SERVER) registry.set_server_secret(registry.server_secret() + 1);
   return absl::OkStatus();
+}
+
+void WithdrawVotes(const std::vector<Machine>& voters, Registry& registry) {
+  for (Machine& machine : *registry.mutable_machines()) {
+    if (std::ranges::any_of(voters, std::bind_front(AreNamesakes, std::cref(machine))))
+      machine.set_revoked(true);
+  }
 }
 
 bool GiveVotes(const std::set<std::string>& running, Registry& registry) {

@@ -1,9 +1,11 @@
 #include "tariff/node/server/authority.h"
 
 #include <array>
+#include <set>
 #include <vector>
 
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
 #include "tariff/disk/files.h"
 #include "tariff/net/address.h"
 #include "tariff/net/certificates.h"
@@ -18,7 +20,6 @@ namespace fs = std::filesystem;
 constexpr const char* kKeyFile = "join.key";
 constexpr std::array kSharedByServers = {"ca.crt",       "ca.key", "store-ca.crt",
                                          "store-ca.key", kKeyFile, join::kAuthorityFile};
-constexpr std::array kRevocable = {"client", "router", "coordinator", "operator"};
 
 // With this folder, `tariff certs` makes no key that is good for every host.
 absl::Status MakeFolders(const fs::path& certs) {
@@ -42,7 +43,7 @@ absl::StatusOr<Authority::Files> FilesIn(const fs::path& folder) {
 
 absl::StatusOr<Authority::Files> MakeFor(Machine& machine, const std::string& region, const fs::path& certs) {
   const bool serves = machine.kind() == Machine::SERVER;
-  const std::string host = absl::StrCat(region, "/", machine.hardware(), "/", machine.name());
+  const std::string host = KeyNameOf(machine, region);
   CertificateOptions options;
   serves ? options.hosts.push_back(ParseAddress(machine.address()).value_or(HostPort()).host)
          : options.host_keys.push_back(host);
@@ -59,6 +60,10 @@ absl::StatusOr<Authority::Files> MakeFor(Machine& machine, const std::string& re
 }
 
 }  // namespace
+
+std::string KeyNameOf(const Machine& host, const std::string& region) {
+  return absl::StrCat(region, "/", host.hardware(), "/", host.name());
+}
 
 absl::Status Authority::Found(join::MachineFolder& folder, const std::string& region) {
   join::Identity identity = folder.identity();
@@ -103,7 +108,9 @@ join::Secret Authority::SecretFor(Machine::Kind kind, const Registry& registry) 
 
 std::string Authority::ServerProof() const { return join::Hmac(key_, "proof"); }
 
-std::string Authority::GrowthProof() const { return join::Hmac(key_, "growth"); }
+std::string Authority::SealOf(const std::string& part) const {
+  return join::Hmac(key_, "part " + join::Sha256(part));
+}
 
 absl::StatusOr<Authority::Files> Authority::Issue(Machine& machine, const std::string& region) const {
   const fs::path scratch = certs_.parent_path() / "issuing";
@@ -119,11 +126,12 @@ absl::StatusOr<Authority::Files> Authority::Issue(Machine& machine, const std::s
   return files;
 }
 
-absl::Status Authority::AddRevocations(const Registry& before, Registry& registry) const {
+absl::Status Authority::AddRevocations(Registry& registry) const {
+  const std::set<std::string> listed = SerialsRevokedIn(absl::StrJoin(registry.revocations(), ""));
   for (const Machine& machine : registry.machines()) {
-    const Machine* earlier = machine.revoked() ? join::FindById(before, machine.id()) : nullptr;
-    if (earlier == nullptr || earlier->revoked()) continue;
+    if (!machine.revoked()) continue;
     for (const std::string& serial : machine.serials()) {
+      if (listed.contains(serial)) continue;
       const absl::StatusOr<std::string> line = RevocationOf(certs_, serial);
       if (!line.ok()) return line.status();
       registry.add_revocations(*line);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <map>
 #include <string>
@@ -30,19 +31,25 @@ class Authority {
   join::Secret SecretFor(Machine::Kind kind, const Registry& registry) const;
   // What only a server can know.
   std::string ServerProof() const;
-  // For `Registry.growth_proof`.
-  std::string GrowthProof() const;
+  // For `SealedPart.seal`.
+  std::string SealOf(const std::string& part) const;
 
   // Makes new credentials, and adds to `machine` those that can be revoked. One thread at a time may call it.
   absl::StatusOr<Files> Issue(Machine& machine, const std::string& region) const;
-  // Lists the certificates of every revoked machine that `before` did not.
-  absl::Status AddRevocations(const Registry& before, Registry& registry) const;
+  // Lists each certificate of a revoked machine that is not yet listed.
+  absl::Status AddRevocations(Registry& registry) const;
 
  private:
   std::filesystem::path certs_;
   std::string certificate_;
   std::string key_;
 };
+
+// The names of a server's certificates that its revocation ends.
+inline constexpr std::array kRevocable = {"client", "router", "coordinator", "operator"};
+
+// What a host's certificate names, and its folder under `certs/host`.
+std::string KeyNameOf(const Machine& host, const std::string& region);
 
 inline uint32_t SecretNumber(const Registry& registry, Machine::Kind kind) {
   return kind == Machine::SERVER ? registry.server_secret() : registry.host_secret();

@@ -43,6 +43,17 @@ bool MayGoOnWithoutRevoked(const std::vector<store::MemberStatus>& voters, const
          Departed(registry).contains(*lacking.begin());
 }
 
+std::vector<join::Machine> NeverSeated(const store::Report& own, const join::Registry& registry,
+                                       const std::set<std::string>& heard) {
+  if (own.phase() != store::Report::WAITING || !own.has_position() || own.former_members().empty()) return {};
+  std::vector<join::Machine> voters = join::Voters(registry);
+  std::erase_if(voters, [&](const join::Machine& voter) {
+    return heard.contains(voter.address()) ||
+           std::ranges::count(own.former_members(), join::AddressOf(voter.address(), join::Port::kStore)) > 0;
+  });
+  return voters;
+}
+
 bool AwaitsCoordinators(const std::string& member, const std::filesystem::path& certs) {
   store::Rpc rpc({.members = {}, .certs = certs, .bind = ""});
   const auto read = rpc.Await(store::UrlOf(member, store::Port::kClient), store::kRange, store::ReadState());

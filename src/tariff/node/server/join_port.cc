@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <chrono>
+#include <vector>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/join/refusal.h"
 #include "tariff/net/log.h"
 #include "tariff/node/server/registrar.h"
 
@@ -24,10 +27,12 @@ constexpr uint32_t kSecretsAhead = 4;
 
 }  // namespace
 
-JoinPort::JoinPort(Loop& loop, join::MachineFolder& folder, const Authority& authority, Hooks hooks)
+JoinPort::JoinPort(Loop& loop, join::MachineFolder& folder, const Authority& authority,
+                   StandingKeeper& standing, Hooks hooks)
     : loop_(loop),
       folder_(folder),
       authority_(authority),
+      standing_(standing),
       hooks_(std::move(hooks)),
       identity_(folder.identity()) {}
 
@@ -55,11 +60,6 @@ absl::Status JoinPort::Listen() {
   listener_ = *std::move(listener);
   ask_.Set(Now());
   return absl::OkStatus();
-}
-
-std::set<std::string> JoinPort::Running() const {
-  const std::lock_guard lock(mutex_);
-  return running_;
 }
 
 absl::Status JoinPort::CheckSender(const Request& request, const Registry& registry) const {
@@ -91,25 +91,48 @@ void JoinPort::OnRequest(uint64_t number, const absl::StatusOr<std::string>& bod
     (*answer.mutable_files())[join::kAuthorityFile] = authority_.certificate();
     return Send(number, answer);
   }
-  // A folder that is old enough to lack the proof may not know the sender either.
-  if (!ProvesGrowth(request)) {
-    if (absl::Status known = CheckSender(request, folder_.registry()); !known.ok())
-      return Send(number, known);
-    if (request.has_sync()) return Send(number, Sync(request));
-  }
-  if (changes_ == kMostChanges) return Send(number, absl::UnavailableError("other machines are joining"));
-  ++changes_;
-  hooks_.on_change(std::move(request), [this, number, post = loop_.Poster()](absl::StatusOr<Answer> answer) {
-    post([this, number, answer = std::move(answer)] {
-      --changes_;
-      Send(number, answer);
-    });
-  });
+  if (request.has_sync()) return OnSync(number, request);
+  if (absl::Status known = CheckSender(request, folder_.registry()); !known.ok()) return Send(number, known);
+  if (request.has_waits()) return Send(number, Waits());
+  int& pending =
+      request.has_join() && request.join().machine().kind() == Machine::HOST ? host_joins_ : other_changes_;
+  if (pending == kMostChanges) return Send(number, absl::UnavailableError("other machines are joining"));
+  ++pending;
+  hooks_.on_change(std::move(request),
+                   [this, number, &pending, post = loop_.Poster()](absl::StatusOr<Answer> answer) {
+                     post([this, number, &pending, answer = std::move(answer)] {
+                       --pending;
+                       Send(number, answer);
+                     });
+                   });
 }
 
-bool JoinPort::ProvesGrowth(const Request& request) const {
-  return join::SameKey(request.sync().growth_proof(), authority_.GrowthProof()) &&
-         folder_.registry().growth_proof().empty();
+void JoinPort::OnSync(uint64_t number, const Request& request) {
+  const int setbacks = standing_.setbacks();
+  // The seal is enough, since a folder that lacks the part may not know the sender either.
+  const join::SealedPart& part = request.sync().part();
+  if (Registry news; !part.seal().empty() && join::SameKey(part.seal(), authority_.SealOf(part.registry())) &&
+                     news.ParseFromString(part.registry())) {
+    Learn(news);
+  }
+  const absl::StatusOr<Answer> answer = Sync(request);
+  if (standing_.setbacks() == setbacks) return Send(number, answer);
+  // A host that starts asks the coordinator for its version next.
+  hooks_.on_setback([=, this, post = loop_.Poster()] { post([=, this] { Send(number, answer); }); });
+}
+
+void JoinPort::Learn(const Registry& news) {
+  if (const absl::Status kept = standing_.Learn(news); !kept.ok()) WarnRarely(std::string(kept.message()));
+}
+
+Answer JoinPort::Waits() const {
+  std::map<std::string, Report> reports = standing_.heard();
+  reports[identity_.machine().address()] = standing_.report();
+  Answer answer;
+  for (const auto& [address, report] : reports) {
+    if (!report.wait().empty()) answer.add_notes(report.wait());
+  }
+  return answer;
 }
 
 void JoinPort::Send(uint64_t number, const absl::StatusOr<Answer>& answer) {
@@ -117,23 +140,32 @@ void JoinPort::Send(uint64_t number, const absl::StatusOr<Answer>& answer) {
 }
 
 absl::StatusOr<Answer> JoinPort::Sync(const Request& request) {
-  if (request.sync().has_registry()) {
-    if (const absl::Status kept = folder_.Merge(request.sync().registry()); !kept.ok())
-      return absl::UnavailableError(kept.message());
-  }
-  Registry registry = folder_.registry();
-  if (!join::SameKey(request.server_proof(), authority_.ServerProof()))
-    registry = join::PartFor(registry, join::Sha256(request.password()));
+  if (absl::Status known = CheckSender(request, folder_.registry()); !known.ok()) return known;
+  if (request.sync().has_registry()) Learn(request.sync().registry());
+  const bool from_server = join::SameKey(request.server_proof(), authority_.ServerProof());
+  const std::string sender = join::Sha256(request.password());
+  const Registry registry = from_server ? folder_.registry() : join::PartFor(folder_.registry(), sender);
+  const bool same = join::DigestOf(registry) == request.sync().digest();
   Answer answer;
-  if (join::DigestOf(registry) != request.sync().digest()) *answer.mutable_registry() = std::move(registry);
+  if (!same || request.sync().wants_seal()) *answer.mutable_registry() = registry;
+  if (from_server) {
+    *answer.mutable_report() = standing_.report();
+    return answer;
+  }
+  if (same) standing_.OnHost(sender);
+  if (answer.has_registry()) answer.set_seal(authority_.SealOf(registry.SerializeAsString()));
   return answer;
 }
 
 void JoinPort::AskAll(Time now) {
   ask_.Set(now + kAskPeriod);
-  if (const absl::Status kept = folder_.Merge({}); !kept.ok()) WarnRarely(std::string(kept.message()));
-  for (const Machine& server : join::Servers(folder_.registry())) {
-    if (server.id() != identity_.machine().id() && !calls_.contains(server.id()))
+  const std::vector<Machine> servers = join::Servers(folder_.registry());
+  for (const auto& [address, report] : standing_.heard()) {
+    if (std::ranges::count(servers, address, &Machine::address) == 0)
+      standing_.OnServer(address, std::nullopt);
+  }
+  for (const Machine& server : servers) {
+    if (server.address() != identity_.machine().address() && !calls_.contains(server.address()))
       Ask(server, /*with_registry=*/false);
   }
 }
@@ -145,26 +177,25 @@ void JoinPort::Ask(const Machine& server, bool with_registry) {
   const Registry registry = folder_.registry();
   request.mutable_sync()->set_digest(join::DigestOf(registry));
   if (with_registry) *request.mutable_sync()->mutable_registry() = registry;
-  calls_[server.id()] = join::Call(loop_, server.address(), trust_, request, kAskTimeout,
-                                   std::bind_front(&JoinPort::OnAnswer, this, server, with_registry));
+  calls_[server.address()] = join::Call(loop_, server.address(), trust_, request, kAskTimeout,
+                                        std::bind_front(&JoinPort::OnAnswer, this, server, with_registry));
 }
 
 void JoinPort::OnAnswer(const Machine& server, bool had_registry, const absl::StatusOr<Answer>& answer) {
-  calls_.erase(server.id());
-  {
-    const std::lock_guard lock(mutex_);
-    if (answer.ok() && running_.insert(server.id()).second) spdlog::info("{} runs", join::Describe(server));
-    if (!answer.ok() && running_.erase(server.id()) > 0)
-      spdlog::warn("{} does not answer: {}", join::Describe(server), std::string(answer.status().message()));
+  calls_.erase(server.address());
+  // First, since its report vouches for no less than it knows.
+  if (answer.ok() && answer->has_registry()) Learn(answer->registry());
+  if (standing_.OnServer(server.address(), answer.ok() ? std::optional(answer->report()) : std::nullopt)) {
+    answer.ok() ? spdlog::info("{} runs", join::Describe(server))
+                : spdlog::warn("{} does not answer: {}", join::Describe(server),
+                               std::string(answer.status().message()));
   }
-  if (absl::IsPermissionDenied(answer.status())) return hooks_.on_revoked(answer.status());
+  if (join::IsRevocation(answer.status())) return hooks_.on_revoked(answer.status());
   if (join::IsOfAnotherFleet(answer.status())) {
     WarnRarely("another fleet's server has the address of " + join::Describe(server) +
                ". If its folder was lost, start it on an empty one with --join and --replace, not --new");
   }
   if (!answer.ok() || !answer->has_registry()) return;
-  if (const absl::Status kept = folder_.Merge(answer->registry()); !kept.ok())
-    return WarnRarely(std::string(kept.message()));
   if (!had_registry && join::DigestOf(folder_.registry()) != join::DigestOf(answer->registry()))
     Ask(server, /*with_registry=*/true);
 }

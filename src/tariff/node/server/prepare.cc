@@ -12,9 +12,9 @@
 #include "tariff/node/machine.h"
 #include "tariff/node/server/admission.h"
 #include "tariff/node/server/authority.h"
+#include "tariff/node/server/mark_file.h"
 #include "tariff/node/server/server.h"
 #include "tariff/node/server/server_roles.h"
-#include "tariff/node/server/sole_voter.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/store/access.h"
 #include "tariff/store/guard/programs.h"
@@ -47,7 +47,7 @@ absl::StatusOr<std::string> ChooseAddress(const ServerOptions& options) {
 }
 
 // The fleet must not come to depend on a server that cannot run.
-absl::Status CheckCanRun(const std::string& server, int lock) {
+absl::Status CheckCanRun(const std::string& server, const std::string& listen_http, int lock) {
   const std::string member = join::AddressOf(server, Port::kStore);
   Loop loop;
   ListenLimits limits;
@@ -59,6 +59,9 @@ absl::Status CheckCanRun(const std::string& server, int lock) {
     if (const auto open = Listener::Open(loop, address, {}, nullptr, limits); !open.ok())
       return absl::InvalidArgumentError(absl::StrCat(open.status().message(), "; give another --listen"));
   }
+  const std::string http = listen_http.empty() ? join::AddressOf(server, Port::kHttp) : listen_http;
+  if (const auto open = Listener::Open(loop, http, {}, nullptr, limits); !open.ok())
+    return absl::InvalidArgumentError(absl::StrCat(open.status().message(), "; give another --listen-http"));
   return store::FindEtcd(lock, /*alone=*/true).status();
 }
 
@@ -70,7 +73,7 @@ absl::Status Found(join::MachineFolder& folder, const Machine& server, const std
     return absl::InvalidArgumentError(absl::StrCat(file.string(), ": ", fits.message()));
   absl::Status made = folder.Begin(server);
   if (made.ok()) made = WriteDurably(folder.path() / kFirstPolicyFile, *text);
-  if (made.ok()) made = MarkSoleVoter(folder.path());
+  if (made.ok()) made = WriteMark(folder.path(), Mark::kCurrent, /*sole_voter=*/true);
   if (made.ok()) made = Authority::Found(folder, policy->regions(0).name());
   if (made.ok()) spdlog::info("made a new fleet, whose folder is {}", folder.path().string());
   return made;
@@ -110,14 +113,16 @@ absl::Status Prepare(join::MachineFolder& folder, const ServerOptions& options) 
         "server's folder is lost");
   }
   const absl::StatusOr<std::string> address = ChooseAddress(options);
-  absl::Status fit = address.ok() ? CheckCanRun(*address, folder.lock()) : address.status();
+  absl::Status fit =
+      address.ok() ? CheckCanRun(*address, options.gateway.listen_http, folder.lock()) : address.status();
   if (!fit.ok()) return fit;
   Machine server;
   server.set_kind(Machine::SERVER);
   server.set_name(options.name.empty() ? DefaultHostName() : options.name);
   server.set_address(*address);
-  return options.new_policy.empty() ? join::Enrol(folder, server, options.join)
-                                    : Found(folder, server, options.new_policy);
+  if (!options.new_policy.empty()) return Found(folder, server, options.new_policy);
+  const absl::Status joined = join::Enrol(folder, server, options.join);
+  return joined.ok() ? WriteMark(folder.path(), Mark::kBlank, /*sole_voter=*/false) : joined;
 }
 
 }  // namespace tariff::server

@@ -4,9 +4,12 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
+#include <utility>
 #include <vector>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/join/refusal.h"
 #include "tariff/net/log.h"
 #include "tariff/node/operator.h"
 #include "tariff/node/server/admission.h"
@@ -20,22 +23,38 @@ using join::Port;
 using join::Request;
 
 constexpr Duration kReadTimeout = std::chrono::seconds(3);
+// Hosts that wait to join must leave this thread time for the servers that would bring a majority back.
+constexpr Duration kOutageLasts = std::chrono::seconds(1);
 
 }  // namespace
 
 absl::Status WrongSecret(Machine::Kind kind) {
-  return absl::PermissionDeniedError(
-      absl::StrCat("the secret is wrong, or a revocation has replaced it; copy ", join::WordFor(kind),
-                   ".secret from a server's folder again"));
+  return join::Refusal(absl::StrCat("the secret is wrong, or a revocation has replaced it; copy ",
+                                    join::WordFor(kind), ".secret from a server's folder again"));
 }
 
-absl::StatusOr<Answer> Registrar::Handle(const Request& request) {
-  if (request.has_join()) return Join(request);
-  Registry grown;
-  grown.set_growth_proof(request.sync().growth_proof());
-  const absl::Status done = request.has_sync() ? folder_.Merge(grown) : Revoke(request.revoke());
-  if (!done.ok()) return done;
-  return Answer();
+// What each turn at the store does around its own edit.
+absl::Status Registrar::Complete(const StoredRegistry::Edit& edit, Registry& registry) const {
+  Settle(registry);
+  const absl::Status edited = edit ? edit(registry) : absl::OkStatus();
+  return edited.ok() ? authority_.AddRevocations(registry) : edited;
+}
+
+absl::Status Registrar::Change(const StoredRegistry::Edit& edit) {
+  return stored_.Change([&](Registry& registry) { return Complete(edit, registry); });
+}
+
+void Registrar::Sync(const std::string& member) {
+  stored_.Sync(member, [&](Registry& registry) { return Complete(nullptr, registry); });
+}
+
+absl::Status Registrar::FitHost(Machine& host) {
+  if (Now() < outage_until_) return outage_;
+  const Time began = Now();
+  const absl::StatusOr<wire::Policy> policy = stored_.ReadPolicy();
+  if (policy.ok()) return FitToPolicy(*policy, host);
+  outage_until_ = Now() + std::min(Now() - began, kOutageLasts);
+  return outage_ = policy.status();
 }
 
 absl::StatusOr<wire::State> Registrar::ReadVersion(const Registry& registry) const {
@@ -52,38 +71,50 @@ absl::StatusOr<wire::State> Registrar::ReadVersion(const Registry& registry) con
 absl::StatusOr<Answer> Registrar::Join(const Request& request) {
   Machine machine = request.join().machine();
   machine.set_id(join::Sha256(request.password()));
-  if (machine.kind() == Machine::HOST) {
-    const absl::StatusOr<wire::State> version = ReadVersion(folder_.registry());
-    absl::Status fits = version.ok() ? FitToPolicy(version->policy(), machine) : version.status();
-    if (!fits.ok()) return fits;
-  }
+  if (absl::Status fits = machine.kind() == Machine::HOST ? FitHost(machine) : absl::OkStatus(); !fits.ok())
+    return fits;
   Answer answer;
-  const auto admit = [&](Registry& registry) {
+  const auto admit = [&](bool provisionally, Registry& registry) {
     if (!join::SameKey(request.join().secret(), authority_.SecretFor(machine.kind(), registry).key))
       return WrongSecret(machine.kind());
-    const Registry before = registry;
-    const absl::StatusOr<Machine*> entry = Admit(machine, request.join().replace(), registry);
+    const absl::StatusOr<Machine*> entry = provisionally ? AdmitProvisionally(machine, registry)
+                                                         : Admit(machine, request.join().replace(), registry);
     const auto files = entry.ok() ? authority_.Issue(**entry, registry.region()) : entry.status();
     if (!files.ok()) return files.status();
     *answer.mutable_files() = {files->begin(), files->end()};
-    return authority_.AddRevocations(before, registry);
+    return absl::OkStatus();
   };
-  absl::Status admitted = stored_.Change(admit);
+  const Registry before = folder_.registry();
+  absl::Status admitted = Change(std::bind_front(admit, /*provisionally=*/false));
   if (absl::IsUnknown(admitted)) admitted = absl::UnavailableError(admitted.message());
-  // A replacement leaves the voters' names and addresses as they are, so it needs no majority. It may be what
-  // brings one back.
+  // A replacement leaves the voters' names and addresses as they are, and may be what brings a majority back.
+  // Whether it may then run is a matter of its Standing.
   Registry registry = folder_.registry();
-  const Machine* holder = join::FindByName(registry, machine.kind(), machine.name());
+  const Machine* holder = join::FindByName(before, machine.kind(), machine.name());
   if (absl::IsUnavailable(admitted) && request.join().replace() && holder != nullptr && holder->votes()) {
-    admitted = admit(registry);
+    admitted = admit(/*provisionally=*/true, registry);
+    if (request.join().accept_loss()) AcceptLoss(registry);
     if (admitted.ok()) admitted = folder_.Merge(registry);
   }
   if (!admitted.ok()) return admitted;
   spdlog::info("admitted {}", join::Describe(machine));
   registry = folder_.registry();
-  *answer.mutable_registry() =
-      machine.kind() == Machine::HOST ? join::PartFor(registry, machine.id()) : registry;
+  if (machine.kind() == Machine::HOST) {
+    *answer.mutable_registry() = join::PartFor(registry, machine.id());
+    answer.set_seal(authority_.SealOf(answer.registry().SerializeAsString()));
+    return answer;
+  }
+  if (holder != nullptr) answer.add_notes(kCallersNote);
+  *answer.mutable_registry() = registry;
   return answer;
+}
+
+absl::Status Registrar::Recover(const std::vector<Machine>& unseated) {
+  Registry registry = folder_.registry();
+  AcceptLoss(registry);
+  WithdrawVotes(unseated, registry);
+  const absl::Status listed = authority_.AddRevocations(registry);
+  return listed.ok() ? folder_.Merge(registry) : listed;
 }
 
 // The store stops until every member on its new list is there, and the coordinators take one step at a time.
@@ -103,7 +134,10 @@ absl::Status Registrar::CheckVotersMayChange(const Registry& registry, const std
   const absl::StatusOr<wire::State> version = ReadVersion(registry);
   if (!version.ok()) return version.status();
   const auto is_member = [&](const Machine& voter) { return version->coordinators().contains(voter.name()); };
-  if (version->coordinators().size() == voters.size() && std::ranges::all_of(voters, is_member))
+  // One that is leaving may have died before the coordinators took it in.
+  const auto is_settled = [&](const Machine& voter) { return is_member(voter) || voter.name() == leaving; };
+  if (std::cmp_equal(version->coordinators().size(), std::ranges::count_if(voters, is_member)) &&
+      std::ranges::all_of(voters, is_settled))
     return absl::OkStatus();
   return absl::UnavailableError("the servers that vote are still changing");
 }
@@ -111,12 +145,12 @@ absl::Status Registrar::CheckVotersMayChange(const Registry& registry, const std
 absl::Status Registrar::Revoke(const Request::Revoke& request) {
   if (request.kind() == Machine::SERVER && request.name() == folder_.identity().machine().name())
     return absl::InvalidArgumentError("a server cannot revoke itself; run this on another");
-  absl::Status revoked = stored_.Change([&](Registry& registry) {
+  absl::Status revoked = Change([&](Registry& registry) {
     const Registry before = registry;
     absl::Status done = server::Revoke(request, registry);
     if (done.ok() && join::Voters(registry).size() != join::Voters(before).size())
       done = CheckVotersMayChange(before, request.name());
-    return done.ok() ? authority_.AddRevocations(before, registry) : done;
+    return done;
   });
   if (revoked.ok()) spdlog::info("revoked the {} {}", join::WordFor(request.kind()), request.name());
   return revoked;
@@ -124,10 +158,9 @@ absl::Status Registrar::Revoke(const Request::Revoke& request) {
 
 void Registrar::FillVotes(const std::set<std::string>& running) {
   if (Registry trial = folder_.registry(); !GiveVotes(running, trial)) return;
-  const absl::Status given = stored_.Change([&](Registry& registry) {
+  const absl::Status given = Change([&](Registry& registry) {
     const Registry before = registry;
     if (!GiveVotes(running, registry)) return absl::OkStatus();
-    registry.set_growth_proof(authority_.GrowthProof());
     return CheckVotersMayChange(before, "");
   });
   if (!given.ok()) WarnRarely(absl::StrCat("a server waits for its vote: ", given.message()));

@@ -2,6 +2,7 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "tariff/join/call.h"
 #include "tariff/node/server/authority.h"
@@ -15,23 +16,32 @@ class Registrar {
   Registrar(join::MachineFolder& folder, const Authority& authority)
       : folder_(folder), authority_(authority), stored_(folder) {}
 
-  // A join, a server's order to revoke, or a host's true proof of the fleet's growth.
-  absl::StatusOr<join::Answer> Handle(const join::Request& request);
+  absl::StatusOr<join::Answer> Join(const join::Request& request);
+  absl::Status Revoke(const join::Request::Revoke& request);
+  // On an operator's word, and without the store: lets provisional voters run, and revokes `unseated`.
+  absl::Status Recover(const std::vector<Machine>& unseated);
   // Makes three voters, if enough of the servers with these ids have no vote, and the present voters are all
   // in service.
   void FillVotes(const std::set<std::string>& running);
-  void Sync(const std::string& member) { stored_.Sync(member); }
+  void Sync(const std::string& member);
 
  private:
-  absl::StatusOr<join::Answer> Join(const join::Request& request);
-  absl::Status Revoke(const join::Request::Revoke& request);
+  absl::Status Change(const StoredRegistry::Edit& edit);
+  absl::Status Complete(const StoredRegistry::Edit& edit, Registry& registry) const;
+  absl::Status FitHost(Machine& host);
   absl::StatusOr<wire::State> ReadVersion(const Registry& registry) const;
   absl::Status CheckVotersMayChange(const Registry& registry, const std::string& leaving) const;
 
   join::MachineFolder& folder_;
   const Authority& authority_;
   StoredRegistry stored_;
+  // Why the store was last found to have no majority, and until when hosts are told so without another try.
+  absl::Status outage_;
+  Time outage_until_ = kLongAgo;
 };
+
+inline constexpr const char* kCallersNote =
+    "a server's client.crt is revoked with it; give callers their own, from `tariff certs --callers`";
 
 // What a machine with a wrong secret is told.
 absl::Status WrongSecret(Machine::Kind kind);

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <csignal>
 #include <cstdlib>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -13,10 +14,13 @@
 #include "absl/strings/str_replace.h"
 #include "tariff/net/log.h"
 #include "tariff/net/signal_watch.h"
+#include "tariff/node/server/departure.h"
 #include "tariff/node/server/join_port.h"
 #include "tariff/node/server/registrar.h"
+#include "tariff/node/server/renewals.h"
 #include "tariff/node/server/server_roles.h"
-#include "tariff/node/server/sole_voter.h"
+#include "tariff/node/server/standing_keeper.h"
+#include "tariff/store/guard/disk.h"
 
 namespace tariff::server {
 namespace {
@@ -26,8 +30,12 @@ using join::Port;
 constexpr Duration kFollowPeriod = std::chrono::milliseconds(200);
 constexpr Duration kStorePeriod = std::chrono::seconds(1);
 
+void WarnUnless(const absl::Status& done) {
+  if (!done.ok()) WarnRarely(std::string(done.message()));
+}
+
 // For a shell, so that the operator's commands need no flags.
-std::string EnvironmentOf(const join::MachineFolder& folder, const Registry& registry) {
+std::string EnvironmentOf(const join::MachineFolder& folder, const Registry& registry, bool tls) {
   const auto line = [](const char* name, const std::string& value) {
     return absl::StrCat("export TARIFF_", name, "='", absl::StrReplaceAll(value, {{"'", "'\\''"}}), "'\n");
   };
@@ -37,7 +45,8 @@ std::string EnvironmentOf(const join::MachineFolder& folder, const Registry& reg
   return absl::StrCat(line("DATA", folder.path()), line("CERTS", folder.certs()),
                       line("COORDINATORS", list(join::Voters(registry), Port::kCoordinator)),
                       line("MEMBERS", list(join::Voters(registry), Port::kStore)),
-                      line("GATEWAYS", list(join::Servers(registry), Port::kGrpc)));
+                      line("GATEWAYS", list(join::Servers(registry), Port::kGrpc)),
+                      line("TLS", tls ? "true" : "false"));
 }
 
 // The thread that makes it does all that may block. The join port has another, which also takes signals.
@@ -50,25 +59,27 @@ class Server {
         options_(options),
         on_ready_(std::move(on_ready)),
         registrar_(folder, authority),
-        port_(port_loop_, folder, authority,
-              {std::bind_front(&Server::OnChange, this), std::bind_front(&Server::Fail, this)}) {}
+        port_(port_loop_, folder, authority, standing_,
+              {std::bind_front(&Server::OnChange, this), std::bind_front(&Server::OnSetback, this),
+               std::bind_front(&Server::Fail, this)}) {}
 
   absl::Status Run() {
     if (absl::Status listening = port_.Listen(); !listening.ok()) return listening;
-    if (absl::Status kept = WriteFiles(folder_.registry()); !kept.ok()) return kept;
+    WarnUnless(folder_.Merge(KeysIn(folder_)));
+    WarnUnless(WriteFiles(folder_.registry()));
     const Machine& own = folder_.identity().machine();
     spdlog::info("this is {}{}. A host joins with --join {} --secret-file {}", join::Describe(own),
                  IsLoopback(own.address()) ? ", which only this machine can reach" : "", own.address(),
                  (folder_.path() / "host.secret").string());
     const SignalWatch terminate(port_loop_, SIGTERM, [this] { OnSignal(); });
     const SignalWatch interrupt(port_loop_, SIGINT, [this] { OnSignal(); });
+    Timer listened(port_loop_, [this](Time) { standing_.OnListened(); });
+    listened.Set(Now() + JoinPort::kHearsWithin);
     const std::jthread port([this](const std::stop_token& stop) {
       const std::stop_callback on_stop(stop, [this] { port_loop_.Stop(); });
       port_loop_.Run();
     });
-    // A snapshot of the disk from before the fleet grew shows no sign of being a copy (sole_voter.h).
-    const bool may_be_old = join::Voters(folder_.registry()).size() == 1 && !folder_.identity().founds();
-    follow_.Set(Now() + (may_be_old ? JoinPort::kHearsWithin : Duration::zero()));
+    follow_.Set(Now());
     loop_.Run();
     roles_.reset();
     return outcome_;
@@ -89,17 +100,60 @@ class Server {
 
   void OnChange(join::Request request, JoinPort::Reply reply) {
     loop_.Post([this, request = std::move(request), reply = std::move(reply)] {
-      const absl::StatusOr<join::Answer> answer = registrar_.Handle(request);
+      const absl::StatusOr<join::Answer> answer = Handle(request);
       // Whoever revoked may read the new secrets at once.
       WriteFiles(folder_.registry()).IgnoreError();
-      // A host that has proved the fleet's growth asks for its version next.
-      if (roles_) MayRunRoles(folder_.registry());
       reply(answer);
     });
   }
 
+  void OnSetback(std::function<void()> done) {
+    loop_.Post([this, done = std::move(done)] {
+      Obey(standing_.Judge());
+      done();
+    });
+  }
+
+  absl::StatusOr<join::Answer> Handle(const join::Request& request) {
+    if (request.has_join()) return registrar_.Join(request);
+    if (request.has_recover()) return Recover();
+    // To revoke the server that it waits to hear would end the wait without a word about the loss.
+    absl::Status done =
+        request.revoke().kind() == Machine::SERVER ? CheckMayRevokeServer() : absl::OkStatus();
+    if (done.ok()) done = registrar_.Revoke(request.revoke());
+    if (!done.ok()) return done;
+    return join::Answer();
+  }
+
+  absl::Status CheckMayRevokeServer() const {
+    const std::string wait = standing_.report().wait();
+    return wait.empty() ? absl::OkStatus() : absl::UnavailableError(wait);
+  }
+
+  absl::StatusOr<join::Answer> Recover() {
+    if (absl::Status overruled = standing_.Overrule(); !overruled.ok()) return overruled;
+    const std::vector<Machine> unseated = Unseated(folder_.registry());
+    if (absl::Status recovered = registrar_.Recover(unseated); !recovered.ok()) return recovered;
+    const Registry registry = folder_.registry();
+    const Machine* own = join::FindById(registry, folder_.identity().machine().id());
+    if (unseated.empty() && own != nullptr && own->votes() &&
+        (!roles_ || roles_->store_report().phase() == store::Report::STARTING))
+      return absl::UnavailableError("the store's member is starting");
+    join::Answer answer;
+    for (const Machine& voter : unseated) answer.add_notes(join::Describe(voter) + " is revoked");
+    return answer;
+  }
+
+  std::vector<Machine> Unseated(const Registry& registry) const {
+    if (!roles_) return {};
+    std::set<std::string> heard;
+    for (const auto& [address, report] : standing_.heard()) heard.insert(address);
+    return NeverSeated(roles_->store_report(), registry, heard);
+  }
+
   absl::Status WriteFiles(const Registry& registry) {
-    absl::Status kept = join::KeepPrivate(folder_.path() / "env", EnvironmentOf(folder_, registry));
+    const bool tls = options_.gateway.tls || !IsLoopback(folder_.identity().machine().address());
+    absl::Status kept = join::KeepPrivate(folder_.path() / "env", EnvironmentOf(folder_, registry, tls));
     for (const Machine::Kind kind : {Machine::HOST, Machine::SERVER}) {
       kept.Update(join::KeepPrivate(folder_.path() / (join::WordFor(kind) + ".secret"),
                                     authority_.SecretFor(kind, registry).Text() + "\n"));
@@ -107,37 +161,67 @@ class Server {
     return kept;
   }
 
-  // Stops them if it may not.
-  bool MayRunRoles(const Registry& registry) {
-    const absl::Status allowed = sole_vote_.Check(registry, port_.Running());
-    if (allowed.ok()) return true;
+  // Stops the roles if they may not go on.
+  void Obey(const Standing::Verdict& verdict) {
+    if (std::exchange(setbacks_, verdict.setbacks) == verdict.setbacks && verdict.runs_roles) return;
     // First, since the router takes a while to drain.
     if (roles_) roles_->StopCoordinator();
-    WarnRarely(std::string(allowed.message()));
     roles_.reset();
-    return false;
   }
 
   void Follow(Time now) {
+    WarnUnless(folder_.Flush());
+    // The verdict is on a registry that has at least this much.
     const Registry registry = folder_.registry();
-    if (!MayRunRoles(registry)) return follow_.Set(Now() + kFollowPeriod);
-    if (!roles_)
-      roles_ = std::make_unique<ServerRoles>(folder_, options_, std::bind_front(&Server::Fail, this));
-    roles_->Follow(registry);
-    if (roles_->ready() && on_ready_) std::exchange(on_ready_, nullptr)();
+    const Standing::Verdict verdict = standing_.Judge();
+    Obey(verdict);
+    if (verdict.runs_roles && join::VoterHistory(registry) == join::VoterHistory(folder_.registry()))
+      RunRoles(registry, verdict.may_recover);
     if (now >= use_store_at_) {
-      UseStore(registry);
+      WarnUnless(WriteFiles(registry));
+      WarnUnless(TakeNotedKeys(folder_));
+      if (roles_) UseStore(registry);
       use_store_at_ = Now() + kStorePeriod;
     }
+    Publish(registry);
     follow_.Set(Now() + kFollowPeriod);
   }
 
+  void RunRoles(const Registry& registry, bool may_recover) {
+    if (!roles_) {
+      roles_ = std::make_unique<ServerRoles>(folder_, options_,
+                                             std::bind_front(&StandingKeeper::CheckAnswers, &standing_),
+                                             std::bind_front(&Server::Fail, this));
+    }
+    roles_->Follow(registry, may_recover);
+    if (roles_->store_report().quorum()) standing_.OnQuorum(registry);
+    if (roles_->ready() && on_ready_) std::exchange(on_ready_, nullptr)();
+  }
+
   void UseStore(const Registry& registry) {
-    if (const absl::Status kept = WriteFiles(registry); !kept.ok()) WarnRarely(std::string(kept.message()));
     const Machine* own = join::FindById(registry, folder_.identity().machine().id());
     if (own == nullptr || !own->votes()) return;
     registrar_.Sync(join::AddressOf(own->address(), Port::kStore));
-    if (!own->revoked()) registrar_.FillVotes(port_.Running());
+    if (own->revoked() || !standing_.CheckAnswers().ok()) return;
+    const std::map<std::string, Report> heard = standing_.heard();
+    std::set<std::string> fit;
+    for (const Machine& server : join::Servers(registry)) {
+      if (heard.contains(server.address()) && !heard.at(server.address()).unfit()) fit.insert(server.id());
+    }
+    registrar_.FillVotes(fit);
+  }
+
+  // Tells the other servers and the log how this one stands.
+  void Publish(const Registry& registry) {
+    const std::vector<Machine> unseated = Unseated(registry);
+    standing_.SetState(
+        roles_ && roles_->ready() && store::CheckRoom(0, folder_.path()).ok(),
+        unseated.empty() ? ""
+                         : absl::StrCat("the store waits for ", join::Describe(unseated),
+                                        ", which got a vote but may never have used it. Start each, or run ",
+                                        kRecoverCommand, " on a server, which revokes them"));
+    const std::string wait = standing_.report().wait();
+    if (std::exchange(logged_wait_, wait) != wait && !wait.empty()) spdlog::warn("{}", wait);
   }
 
   join::MachineFolder& folder_;
@@ -147,7 +231,9 @@ class Server {
   Loop loop_;
   Timer follow_{loop_, [this](Time now) { Follow(now); }};
   Time use_store_at_ = kLongAgo;
-  SoleVote sole_vote_{folder_.path(), folder_.identity().machine().id()};
+  StandingKeeper standing_{folder_};
+  int setbacks_ = 0;
+  std::string logged_wait_;
   absl::Status outcome_;
   Registrar registrar_;
   Loop port_loop_;

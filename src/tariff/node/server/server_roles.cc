@@ -49,8 +49,12 @@ NodeThread::NodeThread(NodeOptions options, Kind kind, std::function<absl::Statu
       }) {}
 
 ServerRoles::ServerRoles(join::MachineFolder& folder, ServerOptions options,
+                         std::function<absl::Status()> check_answers,
                          std::function<void(absl::Status)> on_failure)
-    : folder_(folder), options_(std::move(options)), on_failure_(std::move(on_failure)) {}
+    : folder_(folder),
+      options_(std::move(options)),
+      check_answers_(std::move(check_answers)),
+      on_failure_(std::move(on_failure)) {}
 
 ServerRoles::~ServerRoles() {
   router_.reset();
@@ -77,7 +81,7 @@ NodeOptions ServerRoles::NodeFor(int pages_after) const {
   return node;
 }
 
-void ServerRoles::Follow(const Registry& registry) {
+void ServerRoles::Follow(const Registry& registry, bool may_recover) {
   const Machine* own = join::FindById(registry, folder_.identity().machine().id());
   if (own == nullptr || own->revoked()) return;
   {
@@ -85,7 +89,7 @@ void ServerRoles::Follow(const Registry& registry) {
     coordinators_ = join::AddressesOf(join::Voters(registry), Port::kCoordinator);
   }
   if (own->votes()) {
-    FollowWithStore(registry);
+    FollowWithStore(registry, may_recover);
     FollowWithCoordinator(registry);
   }
   if (!router_) StartRouters(registry.region());
@@ -126,7 +130,7 @@ void ServerRoles::StartRouters(const std::string& region) {
   router_ = std::make_unique<NodeThread>(with_probes, Kind::kRouter, run, on_failure_);
 }
 
-void ServerRoles::FollowWithStore(const Registry& registry) {
+void ServerRoles::FollowWithStore(const Registry& registry, bool may_recover) {
   const Addresses members = join::AddressesOf(join::Voters(registry), Port::kStore);
   if (store_ && !store_->IsRunning()) {
     spdlog::error("the store's member has stopped, and will be started again");
@@ -136,7 +140,8 @@ void ServerRoles::FollowWithStore(const Registry& registry) {
     store_->Terminate(kStoreGrace);
     store_.reset();
   }
-  if (store_) return LookAtStore(registry);
+  if (store_) return LookAtStore(registry, may_recover);
+  store_report_.Clear();
   store_up_at_ = kNever;
   if (Now() < start_store_at_) return;
   if (std::exchange(members_, members) != members)
@@ -156,14 +161,15 @@ void ServerRoles::FollowWithStore(const Registry& registry) {
   store_ = *std::move(started);
 }
 
-void ServerRoles::LookAtStore(const Registry& registry) {
+void ServerRoles::LookAtStore(const Registry& registry, bool may_recover) {
   if (store_up_at_ != kNever) return;
   // Only the first voter may have to act for the others, so only it waits for their reports.
   const bool first = members_.front() == Own(Port::kStore) && MayHaveDeparted(registry);
   const StoreAccess access{first ? members_ : Addresses{Own(Port::kStore)}, folder_.certs(), ""};
   const auto reports = store::ReadStatus(access);
   if (!reports.ok()) return;
-  if (const auto& own = reports->front().report; own.ok() && own->quorum()) {
+  store_report_ = reports->front().report.value_or(store::Report());
+  if (store_report_.quorum()) {
     if (AwaitsCoordinators(Own(Port::kStore), folder_.certs())) return;
     spdlog::info("the store has a quorum");
     store_up_at_ = Now();
@@ -171,7 +177,8 @@ void ServerRoles::LookAtStore(const Registry& registry) {
       identity.clear_founds();
       if (absl::Status saved = folder_.Save(identity); !saved.ok()) on_failure_(saved);
     }
-  } else if (first && MayGoOnWithoutRevoked(*reports, registry) && !recovering_->exchange(true)) {
+  } else if (first && may_recover && MayGoOnWithoutRevoked(*reports, registry) &&
+             !recovering_->exchange(true)) {
     spdlog::info("the store goes on without the revoked server");
     RunErrand([access, recovering = recovering_] {
       const absl::Status recovered = store::Recover(access, /*accept_loss=*/true, Version{}).status();
@@ -203,6 +210,7 @@ void ServerRoles::StartCoordinator(const Registry& registry) {
   coordinator.role.check_policy = [region = registry.region()](const wire::Policy& policy) {
     return CheckServersCanRun(policy, region);
   };
+  coordinator.role.check_answers = check_answers_;
   coordinator.listen = Own(Port::kCoordinator);
   coordinator.store = {join::AddressesOf(voters, Port::kStore), folder_.certs(), ""};
   coordinator.data = folder_.path() / "coordinator";

@@ -11,6 +11,7 @@
 #include "tariff/join/machine_folder.h"
 #include "tariff/node/server/options.h"
 #include "tariff/store/guard/child.h"
+#include "tariff/store/guard/rules.h"
 
 namespace tariff::server {
 
@@ -31,18 +32,22 @@ class NodeThread {
 // The roles that one server runs, for one thread to look after. Dropping it drains them, callers' side first.
 class ServerRoles {
  public:
-  ServerRoles(join::MachineFolder& folder, ServerOptions options,
+  // `check_answers` is the coordinator's.
+  ServerRoles(join::MachineFolder& folder, ServerOptions options, std::function<absl::Status()> check_answers,
               std::function<void(absl::Status)> on_failure);
   ~ServerRoles();
 
   // Starts what this server should run and does not, and restarts what has an old list of voters. It may
-  // block for a few seconds.
-  void Follow(const join::Registry& registry);
+  // block for a few seconds. With `may_recover`, it has the store go on without a revoked voter.
+  void Follow(const join::Registry& registry, bool may_recover);
 
   // Until the next Follow, the server takes no change and confirms no version.
   void StopCoordinator() { coordinator_.reset(); }
 
   bool ready() const;
+  // The last report of its store member, for the voters that it follows. It is not renewed once the store is
+  // in service.
+  const store::Report& store_report() const { return store_report_; }
 
  private:
   using Addresses = std::vector<std::string>;
@@ -50,13 +55,14 @@ class ServerRoles {
   std::string Own(join::Port port) const;
   NodeOptions NodeFor(int pages_after) const;
   void StartRouters(const std::string& region);
-  void FollowWithStore(const join::Registry& registry);
+  void FollowWithStore(const join::Registry& registry, bool may_recover);
   void FollowWithCoordinator(const join::Registry& registry);
   void StartCoordinator(const join::Registry& registry);
-  void LookAtStore(const join::Registry& registry);
+  void LookAtStore(const join::Registry& registry, bool may_recover);
 
   join::MachineFolder& folder_;
   const ServerOptions options_;
+  const std::function<absl::Status()> check_answers_;
   const std::function<void(absl::Status)> on_failure_;
 
   // Routers' threads read this list.
@@ -66,6 +72,7 @@ class ServerRoles {
   // The store's member runs in a process of its own, since it changes its working directory and forks.
   std::unique_ptr<store::Child> store_;
   Addresses members_;
+  store::Report store_report_;
   Time start_store_at_ = kLongAgo;
   // Since when it has had a quorum of `members_`, and no recovery that the coordinators have yet to take up.
   Time store_up_at_ = kNever;

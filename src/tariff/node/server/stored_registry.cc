@@ -22,13 +22,13 @@ constexpr Duration kSilenceOfSync = std::chrono::milliseconds(500);
 // Other servers' changes may come first this often.
 constexpr int kMostTurns = 20;
 
-// A damaged one counts as empty, and is written again.
-Registry RegistryIn(const etcd::RangeResponse& read) {
+// A damaged one counts as empty, and is written again. So does that of another fleet's backup.
+Registry RegistryIn(const etcd::RangeResponse& read, const Registry& own) {
   Registry registry;
   const std::string value = read.kvs().empty() ? "" : read.kvs(0).value();
   const std::string bytes = value.substr(std::min(value.size(), join::Sha256("").size()));
   if (!value.starts_with(join::Sha256(bytes)) || !registry.ParseFromString(bytes)) registry.Clear();
-  return registry;
+  return join::AreOfOneFleet(registry, own) ? registry : Registry();
 }
 
 etcd::TxnRequest Swap(const etcd::RangeResponse& read, const std::string& bytes) {
@@ -52,31 +52,32 @@ StoredRegistry::StoredRegistry(join::MachineFolder& folder)
     : folder_(folder), rpc_({.members = {}, .certs = folder.certs(), .bind = ""}) {}
 
 // Aborted if another change came first.
-absl::Status StoredRegistry::Attempt(const std::string& url,
-                                     const std::function<absl::Status(Registry&)>& edit, bool& sent) {
+absl::Status StoredRegistry::Attempt(const std::string& url, const Edit& edit, bool& sent) {
   etcd::RangeRequest request;
   request.set_key(kKey);
   const absl::StatusOr<etcd::RangeResponse> read = rpc_.Await(url, store::kRange, request, kSilence);
   if (!read.ok()) return absl::UnavailableError(read.status().message());
-  const Registry stored = RegistryIn(*read);
-  if (absl::Status kept = folder_.Merge(stored); !kept.ok()) return kept;
+  const Registry stored = RegistryIn(*read, folder_.registry());
+  // The folder heeds it even if it cannot be written, and a full disk must not hold up a revocation.
+  folder_.Merge(stored).IgnoreError();
   revision_ = RevisionIn(*read);
   digest_ = join::DigestOf(stored);
   Registry next = folder_.registry();
   if (absl::Status edited = edit(next); !edited.ok()) return edited;
   next = join::Merged(next, {});
-  if (join::DigestOf(next) == digest_) return absl::OkStatus();
-  const auto written = rpc_.Await(url, store::kTxn, Swap(*read, next.SerializeAsString()), kSilence);
-  sent = sent || !written.ok();
-  if (!written.ok()) return absl::UnavailableError(written.status().message());
-  if (!written->succeeded()) return absl::AbortedError("other changes keep coming first");
+  if (join::DigestOf(next) != digest_) {
+    const auto written = rpc_.Await(url, store::kTxn, Swap(*read, next.SerializeAsString()), kSilence);
+    sent = sent || !written.ok();
+    if (!written.ok()) return absl::UnavailableError(written.status().message());
+    if (!written->succeeded()) return absl::AbortedError("other changes keep coming first");
+  }
   absl::Status kept = folder_.Merge(next);
   if (kept.ok()) return kept;
   return {kept.code(),
           absl::StrCat("the change is stored, but this server cannot write its own copy: ", kept.message())};
 }
 
-absl::Status StoredRegistry::Change(const std::function<absl::Status(Registry&)>& edit) {
+absl::Status StoredRegistry::Change(const Edit& edit) {
   const std::vector<join::Machine> voters = join::Voters(folder_.registry());
   bool sent = false;
   absl::Status status;
@@ -94,7 +95,7 @@ absl::Status StoredRegistry::Change(const std::function<absl::Status(Registry&)>
                        " (", status.message(), ")")};
 }
 
-void StoredRegistry::Sync(const std::string& member) {
+void StoredRegistry::Sync(const std::string& member, const Edit& edit) {
   const std::string url = store::UrlOf(member, store::Port::kClient);
   etcd::RangeRequest request;
   request.set_key(kKey);
@@ -102,9 +103,22 @@ void StoredRegistry::Sync(const std::string& member) {
   const absl::StatusOr<etcd::RangeResponse> read = rpc_.Await(url, store::kRange, request, kSilenceOfSync);
   if (!read.ok() || (RevisionIn(*read) == revision_ && join::DigestOf(folder_.registry()) == digest_)) return;
   bool sent = false;
-  Attempt(
-      url, [](Registry&) { return absl::OkStatus(); }, sent)
-      .IgnoreError();
+  if (!Attempt(url, edit, sent).ok()) revision_ = -1;
+}
+
+absl::StatusOr<wire::Policy> StoredRegistry::ReadPolicy() {
+  const std::vector<join::Machine> voters = join::Voters(folder_.registry());
+  absl::Status failure;
+  for (const std::string& member : join::AddressesOf(voters, join::Port::kStore)) {
+    const auto read =
+        rpc_.Await(store::UrlOf(member, store::Port::kClient), store::kRange, store::ReadState(), kSilence);
+    const absl::StatusOr<SnapshotPtr> newest = read.ok() ? store::StateIn(*read) : read.status();
+    if (newest.ok() && *newest) return (*newest)->policy();
+    if (newest.ok()) return absl::UnavailableError("the fleet has no policy yet");
+    failure = newest.status();
+  }
+  return absl::UnavailableError(
+      absl::StrCat(NoMajority(voters), ", so nothing changed (", failure.message(), ")"));
 }
 
 std::string NoMajority(const std::vector<join::Machine>& voters) {

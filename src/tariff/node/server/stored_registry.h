@@ -7,6 +7,7 @@
 #include "absl/status/statusor.h"
 #include "tariff/join/machine_folder.h"
 #include "tariff/store/rpc.h"
+#include "tariff/wire/policy.pb.h"
 
 namespace tariff::server {
 
@@ -14,17 +15,20 @@ namespace tariff::server {
 // so a store that has gone back loses nothing. Each call blocks, and all are for one thread.
 class StoredRegistry {
  public:
+  using Edit = std::function<absl::Status(join::Registry&)>;
+
   explicit StoredRegistry(join::MachineFolder& folder);
 
   // `edit` may run several times, and also on its own result. Unavailable means that nothing changed, and
   // Unknown that it may have. On success the folder has the change too.
-  absl::Status Change(const std::function<absl::Status(join::Registry&)>& edit);
+  absl::Status Change(const Edit& edit);
   // Brings both copies up to date, if either has changed, and if this member has a quorum.
-  void Sync(const std::string& member);
+  void Sync(const std::string& member, const Edit& edit);
+  // The policy of the store's newest version.
+  absl::StatusOr<wire::Policy> ReadPolicy();
 
  private:
-  absl::Status Attempt(const std::string& url, const std::function<absl::Status(join::Registry&)>& edit,
-                       bool& sent);
+  absl::Status Attempt(const std::string& url, const Edit& edit, bool& sent);
 
   join::MachineFolder& folder_;
   store::Rpc rpc_;

@@ -88,6 +88,8 @@ void ServerRoles::Follow(const Registry& registry, bool may_recover) {
     const std::lock_guard lock(mutex_);
     coordinators_ = join::AddressesOf(join::Voters(registry), Port::kCoordinator);
   }
+  provisional_ = provisional_ || join::IsProvisional(*own);
+  if (provisional_ && own->accepts_loss() && !std::exchange(accepts_loss_, true)) coordinator_.reset();
   if (own->votes()) {
     FollowWithStore(registry, may_recover);
     FollowWithCoordinator(registry);
@@ -211,6 +213,7 @@ void ServerRoles::StartCoordinator(const Registry& registry) {
     return CheckServersCanRun(policy, region);
   };
   coordinator.role.check_answers = check_answers_;
+  coordinator.role.accepts_loss = accepts_loss_;
   coordinator.listen = Own(Port::kCoordinator);
   coordinator.store = {join::AddressesOf(voters, Port::kStore), folder_.certs(), ""};
   coordinator.data = folder_.path() / "coordinator";

@@ -78,6 +78,9 @@ class ServerRoles {
   Time store_up_at_ = kNever;
   const std::shared_ptr<std::atomic<bool>> recovering_ = std::make_shared<std::atomic<bool>>();
 
+  // These roles began as a replacement without a majority, and an operator has given up the former folder.
+  bool provisional_ = false;
+  bool accepts_loss_ = false;
   Addresses peers_;
   std::unique_ptr<NodeThread> coordinator_;
   // The router itself is ready only with a host, and hosts may be waiting for the server to be.

@@ -36,6 +36,12 @@ class SecondCopy : public testing::Test, private Network {
     Hear(calls_.at(attempt).first, response);
   }
 
+  // The call that the library makes of it.
+  v1::RankRequest Sent(const v1::RankRequest& request) {
+    caller_->Rank(now_, request, now_ + 180ms, [](Time, v1::RankResponse&&) {});
+    return last_;
+  }
+
   std::string result_;
 
  private:
@@ -47,12 +53,14 @@ class SecondCopy : public testing::Test, private Network {
   }
   LinkId Dial(const std::string& /*address*/) override { return LinkId{++links_}; }
   void Send(LinkId link, wire::Message&& message) override {
+    last_ = message.call();
     (message.call().ping() ? pings_ : calls_).emplace_back(link, message.call().tag());
   }
   void SendState(LinkId /*link*/, const SnapshotPtr& /*snapshot*/) override {}
   void Close(LinkId /*link*/) override {}
 
   uint64_t links_ = 0;
+  v1::RankRequest last_;
   std::vector<std::pair<LinkId, uint64_t>> pings_;
   std::vector<std::pair<LinkId, uint64_t>> calls_;
   std::unique_ptr<Caller> caller_ =
@@ -85,6 +93,19 @@ TEST_F(SecondCopy, WhoseFinalAnswerCrossedTheCancelStandsInForTheBaseline) {
 TEST_F(SecondCopy, ThatAnswersFirstIsNotHeldUp) {
   Answer(1, "shallow", false);
   EXPECT_EQ(result_, "shallow");
+}
+
+TEST_F(SecondCopy, ThatTheUserHasMarkedKeepsItsMarks) {
+  Answer(1, "wide", false);
+  v1::RankRequest copy;
+  copy.set_copy_key(77);
+  copy.set_duplicate(true);
+  copy.set_refused_before(true);
+  copy.set_casualties(1);
+  const v1::RankRequest sent = Sent(copy);
+  EXPECT_EQ(std::tuple(sent.copy_key(), sent.duplicate(), sent.refused_before(), sent.casualties()),
+            std::tuple(77, true, true, 1));
+  EXPECT_FALSE(Sent({}).duplicate());
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 """A service whose depth is one call in place of the baseline."""
 
+import concurrent.futures
 import threading
 
 import pytest
@@ -94,3 +95,18 @@ def test_a_replica_that_rejects_what_the_others_serve_stops_spoiling_answers(sta
 
     wait_for(lambda: len(fleet.replicas[0].calls) >= 10 or not hosts_of_answers(), "calls to the sick one")
     wait_for(lambda: None not in hosts_of_answers(), "50 answers in a row")
+
+
+def test_without_second_calls_requests_behind_slow_calls_are_served_and_called_once(start):
+    fleet = start("one_call = true, second_calls = false", 1)
+    slow_calls_end = threading.Event()
+    fleet.replicas[0].status_for = lambda call: ("/slow" not in call.path or slow_calls_end.wait(60)) and 200
+    with concurrent.futures.ThreadPoolExecutor(5) as pool:
+        for _ in range(2):
+            pool.submit(fleet.ask, "/slow", X_Tariff_Value=0)
+        wait_for(lambda: len(fleet.calls("/slow")) == 2, "a slow call on each lane")
+        behind = [pool.submit(fleet.ask, f"/behind{number}/", X_Tariff_Value=0) for number in range(3)]
+        wait_for(lambda: fleet.ask("/tariff/health").status == 503, "the host to hand its work back")
+        slow_calls_end.set()
+    assert [reply.result().status for reply in behind] == [200] * 3
+    assert len(fleet.calls("/behind")) == 3

@@ -32,7 +32,7 @@ class LoneHost : public testing::Test, public Network, public Ranker {
   };
 
   void SetUp() override {
-    const wire::Policy policy = ParsePolicy(R"(
+    const wire::Policy policy = ParsePolicy(scorer_keys_ + R"(
         format = 1
         deadline_ms = 180
         scorers.light.item_cost_us = 50
@@ -95,6 +95,7 @@ class LoneHost : public testing::Test, public Network, public Ranker {
     return std::make_unique<Echo>(request, catalog);
   }
 
+  std::string scorer_keys_;
   Time now_{std::chrono::seconds(100)};
   SnapshotPtr snapshot_;
   uint64_t sent_ = 0;
@@ -180,6 +181,26 @@ TEST_F(LoneHost, OnceDenseItSendsItsLoadOnlyWithTheFirstAnswerOfEachWrite) {
     ASSERT_TRUE(reply.outcome.answer);
     EXPECT_EQ(reply.load.has_value(), std::exchange(wrote_at, reply.sent_at) != reply.sent_at) << reply.id;
   }
+}
+
+class LoneHostWithoutSecondCalls : public LoneHost {
+ protected:
+  LoneHostWithoutSecondCalls() {
+    scorer_keys_ = "scorers.light.one_call = true\nscorers.light.second_calls = false";
+  }
+};
+
+TEST_F(LoneHostWithoutSecondCalls, RunsNoCopyThatARouterOfAnOlderVersionSends) {
+  SendWork(1, [](frame::Work& work) { work.attempt.retry = true; });
+  EXPECT_TRUE(begun_.empty());
+  ASSERT_EQ(replies_.size(), 1);
+  EXPECT_TRUE(replies_.back().outcome.refusal);
+}
+
+TEST_F(LoneHostWithoutSecondCalls, SaysOfWorkThatItHandsBackThatItCalledNoRanker) {
+  for (uint64_t key = 1; key <= 200; ++key) SendWork(key);
+  ASSERT_FALSE(replies_.empty());
+  for (const frame::Reply& reply : replies_) EXPECT_TRUE(reply.outcome.refusal && reply.tail->uncalled());
 }
 
 }  // namespace

@@ -70,6 +70,8 @@ struct Request : OpenRequest {
   // Of its value, from 0 to 1, once a gateway that sheds has been considered: among all, and among its kind.
   std::optional<float> rank;
   std::optional<float> rank_in_kind;
+  // The user has sent it before, by another way.
+  bool is_copy = false;
   // A gateway has refused it, or is struggling with it, so later copies are not counted.
   bool refused = false;
   // As a refusal said. It fails over as from a hard limit, but is not said to have met one.
@@ -93,6 +95,9 @@ void Pack(auto& request, uint64_t key, Request& open) {
   call = ToCall(request, scratch);
   call.attempt.id = open.id;
   call.attempt.key = key;
+  open.is_copy = call.attempt.retry;
+  open.refused = call.refused_before;
+  open.earlier_casualties = StatedCasualties(call.attempt.casualties);
   call.provisional = call.stamped = call.timed = true;
   open.call.Own();
   if (!request.has_report()) return;
@@ -184,6 +189,9 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   void PingAll(Time now);
   double PlaceIn(const Directory& directory) const;
   void Relink(Time now);
+  uint64_t KeyOf(const v1::RankRequest& request) const {
+    return request.copy_key() != 0 ? request.copy_key() : next_key_;
+  }
   const Rhythm& rhythm() const { return dispatcher_.rhythm(); }
 
   CallerConfig config_;
@@ -266,7 +274,7 @@ void CallerRole::Cancel(const OpenRequest& request, const Upstream& at) {
 std::optional<Duration> CallerRole::DeadlineOf(const v1::RankRequest& request) const {
   if (!policy_deadline_) return std::nullopt;
   return std::min(*policy_deadline_,
-                  product_deadlines_->Of(request.product(), UserOf(request.user_id(), next_key_)));
+                  product_deadlines_->Of(request.product(), UserOf(request.user_id(), KeyOf(request))));
 }
 
 Duration CallerRole::LongestWait(const v1::RankRequest& request) const {
@@ -295,7 +303,8 @@ uint64_t CallerRole::Begin(Time now, auto& request, Time deadline, Done& done) {
   open.done = std::move(done);
   open.tag = request.tag();
   ranks_.Add(static_cast<float>(request.value()));
-  Pack(request, std::exchange(next_key_, keys_.Next()), open);
+  Pack(request, KeyOf(request), open);
+  next_key_ = keys_.Next();
   const uint64_t id = open.id;
   if (stated == Duration::zero()) {
     open.MakeFallback().outcome.error = "no time is left: the timeout and time_left_us must be above 0";
@@ -388,7 +397,7 @@ bool CallerRole::Send(Time now, OpenRequest& open, Upstream& gateway) {
   call.attempt.sent_at = now;
   call.attempt.margin = std::max(gateway.lateness.get(), HandOver::WithBaseline(time_left));
   call.attempt.may_bounce = may_bounce;
-  call.attempt.retry = !first;
+  call.attempt.retry = !first || request.is_copy;
   call.attempt.casualties = open.casualties();
   call.refused_before = request.refused;
   request.countable_copies += request.refused ? 0 : 1;

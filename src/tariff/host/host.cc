@@ -174,6 +174,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     frame::Reply reply;
     if (IsRankers(reason)) reply.lane_time = job.spent();
     const bool casualty = job.lost_a_call() || scheduler_.lanes().Hangs(now, job, rhythm_.pulse);
+    if (!job.called() && !job.pipeline().catalog().second_calls()) reply.tail.Edit().set_uncalled(true);
     reply.outcome.refusal = {.reason = reason, .casualties = casualty ? 1U : 0U};
     Reply(now, job.origin(), Describe(now, shelf_.Find(job.pipeline().product()), reply));
   }
@@ -384,11 +385,14 @@ void HostRole::OnPeerWork(Time now, Peer& peer, frame::Work& work) {
   const bool able = current_ && !catching_up_->HoldsAChange() && scheduler_.lanes().allowance() > 0 && held;
   const Duration time_left =
       able ? std::clamp(work.attempt.time_left, {}, snapshot()->deadline()) - copy.waited : Duration{};
-  if (time_left <= Duration::zero()) {
+  Runs::Run* run = runs_.Find(work.attempt.key);
+  const bool once = pipeline != nullptr && !pipeline->catalog().second_calls();
+  // A router whose version still allows second calls may send a copy.
+  if (time_left <= Duration::zero() || (once && work.attempt.retry && run == nullptr)) {
     frame::Reply reply = Refuse(now, work, v1::Refusal::NO_TIME);
+    if (once) reply.tail.Edit().set_uncalled(true);
     return ReplyOnce(now, copy, true, reply);
   }
-  Runs::Run* run = runs_.Find(work.attempt.key);
   if (run == nullptr) {
     run = &runs_.Open(now, work.attempt.key, now + time_left);
     run->copies.push_back(copy);

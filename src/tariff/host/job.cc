@@ -383,6 +383,15 @@ void Job::Stop(v1::Explanation::Stop stop) {
   Refresh();
 }
 
+void Job::AimLower() {
+  Forgo(DepthSet{1} << target_);
+  while (target_ != kBaseline && !(Has(allowed_, target_) && worth(target_) > worth(best_)))
+    target_ = catalog().depths()[target_].parent;
+  if (target_ == kBaseline) target_ = best_;
+  NoteStop(v1::Explanation::BUDGET);
+  Refresh();
+}
+
 void Job::Isolate(int scorer) {
   isolated_ |= ScorerSet{1} << scorer;
   Refresh();
@@ -434,6 +443,7 @@ Batch Job::Take(int items, bool optional) {
 Batch Job::Hand(const Depth& depth, const Progress::Claim& claim, Compute cost, Time due) {
   const int scorer = depth.stages[claim.stage].scorer;
   costs_.OnTake(scorer, claim.items.size());
+  ++calls_;
   progress_.Take(depth, claim);
   if (has_baseline_ || joined_) progress_.Commit();
   steps_.Invalidate();
@@ -463,6 +473,7 @@ bool Job::Return(const Batch& batch, const BatchResult& result,
                                         .last = progress_.EndsStage(aim(), batch.stage)});
   spend_.Add(result.took, has_baseline_ ? result.took : JoinedPart(result));
   lost_a_call_ = lost_a_call_ || result.lost;
+  calls_ -= result.unsent ? 1 : 0;
   steps_.Invalidate();
   has_baseline_ = has_baseline_ || progress_.Completes(catalog().depths()[kBaseline]);
   for (int depth = target_; depth != kBaseline; depth = catalog().depths()[depth].parent) {

@@ -131,6 +131,8 @@ class Job final : public Pooled {
   // Whether the best of its other depths lies on the way to each of these, so that their failure loses it
   // nothing.
   bool CanRisk(DepthSet depths) const;
+  // Gives up its target, for want of allowance, and aims at the depth that this continues.
+  void AimLower();
   // For lanes that do not know items' places.
   void SplitAtDepths();
   // For lanes whose calls hold this many items at most.
@@ -156,6 +158,8 @@ class Job final : public Pooled {
   bool aimed() const { return aimed_; }
   bool on_a_lane() const { return progress_.OnALane(); }
   // The ranker died under one of its calls, or never ended one.
+  // Whether a call may have reached the ranker.
+  bool called() const { return calls_ > 0; }
   bool lost_a_call() const { return lost_a_call_; }
   // What no lane has taken: of the baseline, and of all the way to the target.
   Compute BaselineLeft() const { return baseline_left_; }
@@ -428,6 +432,7 @@ class Job final : public Pooled {
   // The scorers whose calls it shares with no other request, since one that it shared has failed.
   ScorerSet isolated_ = 0;
   bool lost_a_call_ = false;
+  int calls_ = 0;
   bool notes_warmth_ = true;
   bool any_listwise_ = false;
   bool joined_ = false;

@@ -53,6 +53,8 @@ struct BatchResult {
   bool failed = false;
   // Set with `failed`, if the ranker died under the call or never ended it.
   bool lost = false;
+  // Set with `failed`, if the call surely never reached the ranker.
+  bool unsent = false;
   // Set with `failed`, if the ranker turned the call away for want of room. That is nobody's fault.
   bool busy = false;
   // Set with `failed`, if the fault is the request's and not the ranker's.

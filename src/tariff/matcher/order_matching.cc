@@ -147,7 +147,7 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   work.attempt.may_bounce =
       !queues_.Crowded(product) && HasOtherHost(roster_.views(), product) && Dispatcher::MayBounce(order);
   if (product.pipeline->catalog().one_call()) {
-    work.attempt.retry = order.retry || order.MayHaveRun();
+    work.attempt.retry = order.second_calls && (order.retry || order.MayHaveRun());
     order.one_call = !work.attempt.retry;
   }
   Deliver(now, order, host);

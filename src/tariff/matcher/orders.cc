@@ -121,7 +121,6 @@ Order* Orders::Open(Time now, Peer& gateway, frame::Work&& work, bool trusted) {
   order.listed = true;
   order.work.Keep(std::move(work));
   order.work.attempt.id = order.id;
-  if (order.work.tail) order.work.tail.Edit().clear_resume();
   books_.OnOrder(now, order, roster_.views(), product->stocks);
   return &order;
 }
@@ -145,6 +144,10 @@ void Orders::Start(Time now, Order& order) {
   }
   const ProductView& product = *ProductOf(order);
   order.second_calls = product.pipeline->catalog().second_calls();
+  // Its gateway's version may still allow second calls.
+  if (!order.second_calls && order.retry && !order.work.tail->uncalled())
+    return dispatcher_.Finish(now, order);
+  order.work.tail.reset();
   queues_.OnOrder(product, value, order.may_bounce);
   const bool refused =
       order.may_bounce ? queues_.Crowded(product)
@@ -271,6 +274,7 @@ void Orders::OnRefusal(Time now, Order* order, Peer& host, const frame::Reply& r
   using enum Dispatcher::Refused;
   const v1::Refusal::Reason reason = reply.outcome.refusal->reason;
   if (order != nullptr) {
+    if (reply.tail->uncalled()) order->NoteUncalled(host.link);
     if (IsRankers(reason)) books_.OnRankerFailure(*order, reply);
     if (std::exchange(order->probe, false)) probes_.Charge(now, BaselineOf(*order), kRefusedProbe, lanes_);
   }
@@ -301,6 +305,7 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
   frame::Reply reply{.queueing_delay = dispatcher_.lag(),
                      .core_wait = std::min(core_wait_, dispatcher_.lag()),
                      .provisional = still_trying};
+  if (!order.second_calls && !still_trying && order.Uncalled()) reply.tail.Edit().set_uncalled(true);
   frame::Refusal& refusal = reply.outcome.refusal.emplace();
   refusal.casualties = order.own_casualties + order.twins_casualties;
   if (still_trying && order.own_casualties > 1) suspects_[order.work.attempt.key] = order.id;

@@ -64,6 +64,8 @@ struct Attempt {
   // Its peer died holding it, or its host's ranker died or hung on it, or else only began to give errors.
   bool lost = false;
   bool only_erred = false;
+  // Its refusal said that it called no ranker.
+  bool uncalled = false;
   // As its router last stated them.
   uint32_t casualties = 0;
 
@@ -83,11 +85,16 @@ struct OpenRequest : Pooled {
   }
   Attempt* On(LinkId link) { return const_cast<Attempt*>(std::as_const(*this).On(link)); }
   bool Has(Attempt::State state) const { return std::ranges::count(attempts, state, &Attempt::state) > 0; }
-  // Only a bounce shows that an attempt has called no ranker.
   bool MayHaveRun() const {
     return std::ranges::count(attempts, Attempt::State::kBounced, &Attempt::state) < std::ssize(attempts);
   }
-  bool MayBeSent() const { return second_calls || !MayHaveRun(); }
+  // Where second calls are forbidden, only a refusal's own word shows that an attempt has called no ranker.
+  bool Uncalled() const { return std::ranges::all_of(attempts, &Attempt::uncalled); }
+  // For a refusal on the link that says so.
+  void NoteUncalled(LinkId link) {
+    if (Attempt* attempt = On(link); attempt != nullptr && attempt->open()) attempt->uncalled = true;
+  }
+  bool MayBeSent() const { return second_calls || Uncalled(); }
   bool answered() const { return winner != LinkId{}; }
   uint32_t casualties() const { return earlier_casualties + own_casualties; }
 

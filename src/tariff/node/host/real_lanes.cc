@@ -70,7 +70,8 @@ void RealLanes::Finished(int lane, const CallOutcome& outcome) {
     result.push_back({.scored = scored,
                       .started = start,
                       .took = end - start,
-                      .lost = outcome.lost || (slice.lost && !slice.status.ok())});
+                      .lost = outcome.lost || (slice.lost && !slice.status.ok()),
+                      .unsent = outcome.unsent});
     if (index < outcome.returned.size()) result.back().returned = std::min(outcome.returned[index], scored);
     if (!slice.status.ok()) Blame(slice.status, result.back());
     start = end;

@@ -18,6 +18,8 @@ struct CallOutcome {
   bool ends_at_failure = false;
   // The ranker died under the call, or never ended it.
   bool lost = false;
+  // As in BatchResult.
+  bool unsent = false;
   // For the first so many slices, how many items came back.
   absl::InlinedVector<int, 1> returned;
   Time started;

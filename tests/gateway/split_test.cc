@@ -51,6 +51,20 @@ TEST_F(StagedGateway, CountsAnErrorThatTheChangeCausesBeforeAnyEstimate) {
   EXPECT_EQ(Refused(false), 0);
 }
 
+TEST_F(StagedGateway, CountsAServicesRejectionAsAnError) {
+  Change(kWide);
+  for (uint64_t user = 1; user <= kUsers; ++user) {
+    v1::RankRequest request;
+    request.set_user_id(user);
+    Ask(caller_, request);
+    // The rest get an empty list, which is an answer.
+    const std::string_view payload = works_.back().bid.study->candidate() ? "HTTP/1.1 400 \r\n\r\n" : "";
+    Reply({.empty = true, .outcome = {.answer = frame::Answer{.depth = "wide", .payload = payload}}});
+  }
+  EXPECT_EQ(Refused(true), 1);
+  EXPECT_EQ(Refused(false), 0);
+}
+
 TEST_F(StagedGateway, CountsTheLastRequestOfAPageViewAsOftenAsTheFirst) {
   Change(kWide);
   v1::RankRequest malformed;

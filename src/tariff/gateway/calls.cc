@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "tariff/economy/estimate.h"
+#include "tariff/frame/rejection.h"
 #include "tariff/policy/reach.h"
 
 namespace tariff {
@@ -210,6 +211,7 @@ bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
   frame::Work& work = call.work;
   frame::Attempt& attempt = work.attempt;
   attempt.retry = attempt.retry || !call.attempts.empty();
+  if (attempt.retry && !call.second_calls) work.tail.Edit().set_uncalled(true);
   attempt.time_left = time_left - HopMargin(time_left);
   attempt.sent_at = now;
   attempt.margin = call.margin + matcher.lateness.get();
@@ -281,6 +283,7 @@ void Calls::OnReply(Time now, Peer& matcher, frame::Reply& reply) {
                                         Duration below) {
   using enum Dispatcher::Refused;
   const frame::Refusal refusal = reply.outcome.refusal.value_or(frame::Refusal{});
+  if (reply.tail->uncalled()) call.NoteUncalled(matcher.link);
   const bool full = refusal.reason == v1::Refusal::OVER_HARD_LIMIT;
   // Queues that a lack of processor time has built are no fault of the hosts' budget.
   if (refusal.short_of_cores) starved_cells_.Note(now, matcher);
@@ -299,6 +302,7 @@ void Calls::OnReply(Time now, Peer& matcher, frame::Reply& reply) {
 
 void Calls::OnAnswer(Time now, Inquiry& call, frame::Reply& reply) {
   LeaveWindow(now, call);
+  call.rejected = frame::IsRejection(reply);
   frame::Response response{.outcome = {.answer = std::move(reply.outcome.answer)}};
   frame::Answer& answer = *response.outcome.answer;
   if (reply.provisional) {
@@ -319,7 +323,7 @@ void Calls::OnAnswer(Time now, Inquiry& call, frame::Reply& reply) {
   call.depth = reply.depth;
   call.usage->answers += 1;
   call.usage->lane_seconds += Seconds(call.lane_time);
-  if (reply.depth < call.work.bid.gain.size())
+  if (!call.rejected && reply.depth < call.work.bid.gain.size())
     call.usage->worth += std::max(TrueWorth(call.work.bid, static_cast<int>(reply.depth)), 0.F);
   Respond(now, static_cast<Inquiry&>(*dispatcher_.Close(call)), response);
 }
@@ -378,6 +382,8 @@ void Calls::Respond(Time now, Inquiry& call, frame::Response& response) {
   frame::Outcome& outcome = response.outcome;
   const Duration took = now - call.arrived;
   if (std::optional<frame::Answer>& answer = outcome.answer) {
+    // How soon a request was rejected says nothing of what its depth costs.
+    if (call.rejected && answer->tail) answer->tail.Edit().clear_measured();
     parts_.estimators.OnAnswer(call.product, call.work, *answer, response.provisional, call.depth);
     if (answer->tail->has_explanation())
       answer->tail.Edit().mutable_explanation()->set_gateway_ms(Millis(took));
@@ -385,7 +391,8 @@ void Calls::Respond(Time now, Inquiry& call, frame::Response& response) {
   if (!response.provisional && (!outcome.refusal || !call.refused_before))
     parts_.tally.OnResponse(call.product, outcome, took, dispatcher_.deadline());
   if (call.ticket.step != 0 && !response.provisional)
-    parts_.estimators.OnCounted(call.product, call.ticket, call.work, outcome, {took, call.lane_time});
+    parts_.estimators.OnCounted(call.product, call.ticket, call.work, outcome,
+                                {took, call.lane_time, call.rejected});
   response.product_deadline = call.told_deadline;
   parts_.streams.Respond(now, call.caller, call.id, !call.baseline, response);
 }

@@ -50,6 +50,8 @@ struct Inquiry : OpenRequest {
   // As its final reply states them.
   Duration lane_time{};
   uint32_t depth = kBaseline;
+  // Its latest answer is a service's 4xx.
+  bool rejected = false;
   // Set once it has started.
   Usage::Sums* usage = nullptr;
   std::unique_ptr<HeldBaseline> baseline;

@@ -92,9 +92,10 @@ void Split::OnResponse(const Ticket& ticket, const frame::Work& work, const fram
   const auto add = [&](ArmSums::Measure measure, double amount) {
     sums->Of(ticket.candidate, measure).Add(ticket.bucket, amount);
   };
-  add(ArmSums::kRefusals, outcome.answer ? 0 : 1);
-  add(ArmSums::kErrors, outcome.error ? 1 : 0);
-  if (!outcome.answer) return AddWorth(ticket, work, kBaseline, {}, *sums);
+  const bool served = outcome.answer && !taken.rejected;
+  add(ArmSums::kRefusals, served ? 0 : 1);
+  add(ArmSums::kErrors, outcome.error || taken.rejected ? 1 : 0);
+  if (!served) return AddWorth(ticket, work, kBaseline, {}, *sums);
 
   const frame::Answer& answer = *outcome.answer;
   if (!ticket.candidate) {

@@ -32,6 +32,8 @@ class Split {
     Duration time{};
     // 0 if no host said.
     Duration lane_time{};
+    // The answer is a service's 4xx, which to its user is an error.
+    bool rejected = false;
   };
 
   explicit Split(uint64_t seed) : random_(seed) {}

@@ -5,6 +5,7 @@
 #include "tariff/economy/depth_names.h"
 #include "tariff/economy/estimate.h"
 #include "tariff/frame/public_api.h"
+#include "tariff/frame/rejection.h"
 
 namespace tariff {
 namespace {
@@ -145,7 +146,7 @@ void Books::OnAnswer(Time now, Order& order, frame::Reply& reply) {
   if (const auto depth = catalog != nullptr && !reply.provisional ? DepthOf(*account->pipeline, work, reply)
                                                                   : std::nullopt) {
     ++account->answers_by_depth[*depth];
-    account->worth += TrueWorth(work.bid, *depth);
+    if (!frame::IsRejection(reply)) account->worth += TrueWorth(work.bid, *depth);
     account->lane_time += reply.lane_time.value_or(Duration{});
     market_.OnAnswer(now, order.match, *depth, now - order.matched_at);
     if (order.logged && config_.on_decision) {

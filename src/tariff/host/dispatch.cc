@@ -142,6 +142,14 @@ Time TryRun(Time now, const Workload& work, Job& job) {
   return now;
 }
 
+// Whether the job's next call is optional, and no window will ever hold one of its items.
+bool AimsTooHigh(Time now, const Workload& work, const Job& job) {
+  if (!job.ready() || !job.NextIsOptional()) return false;
+  const Job::Ready ready = job.ready().value_or(Job::Ready{});
+  return work.lanes.NeverFits(now, FromMillis((work.paces.Fixed(ready.scorer) + ready.item_cost).amount),
+                              true);
+}
+
 // If they wait for longer, one could be late.
 Time BaselinesWaitUntil(Time now, const Workload& work) {
   Time until = kNever;
@@ -173,6 +181,7 @@ Time StartCalls(Time now, const Workload& work, DeepCalls& deep_calls) {
   // Starting baselines makes no call yield.
   const bool preempts = work.preempts && lanes.AnyYields();
   for (Job* job : work.jobs.startable()) {
+    while (job->one_call() && AimsTooHigh(now, work, *job)) job->AimLower();
     if (job->one_call() && lanes.AnyIdle() &&
         deep_calls.Take(now, *job, lanes.Duty(now), [&] { return TryRun(now, work, *job); }))
       continue;
@@ -199,7 +208,10 @@ Time StartCalls(Time now, const Workload& work, DeepCalls& deep_calls) {
     if (job == nullptr) break;
     ready = TryRun(now, work, *job);
     // No window can hold one of its items.
-    if (ready == kNever && lanes.Committed(now) == Compute{}) job->Stop(v1::Explanation::BUDGET);
+    if (ready == kNever && (lanes.Committed(now) == Compute{} || AimsTooHigh(now, work, *job))) {
+      job->AimLower();
+      ready = now;
+    }
     if (job->done()) ready = now;
   }
   return ready > now ? ready : kNever;

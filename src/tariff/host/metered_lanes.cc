@@ -18,6 +18,8 @@ constexpr double kSpareShare = 0.04;
 // Of the allowance: a window with less than this unspent is nearly full.
 constexpr double kNearlyFull = 0.25;
 constexpr Duration kLeastRun = FromMillis(2);
+// Of a rested lane's room, against rounding.
+constexpr double kNearlyAll = 0.999;
 // Debts must still be paid off when all of the allowance is saved.
 constexpr double kLeastUnsaved = 0.02;
 // A call waits for room for items that take this many times its fixed part.
@@ -394,7 +396,29 @@ bool MeteredLanes::Overspent(Time now) const {
   return spent > Times(Allowed(now), kPromisedLimit);
 }
 
+int MeteredLanes::MostPayers(Time now, bool optional) const {
+  return std::max(count() - (optional ? PayersFor(now, baseline_room_, count() / 2) : 0), 1);
+}
+
+Duration MeteredLanes::MostRoom(Time now, bool optional) const {
+  return std::min(Times(by_allowance_.longest_run, kNearlyAll * MostPayers(now, optional)), kWindow);
+}
+
+// However long a call is, it puts no more than a window's length into any window. So one that is too long
+// for the usual margin asks for that much, or else for all the room that there can be.
 MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
+  const Duration limit = wish.fixed + Times(wish.item, kOverrun);
+  if (limit <= by_allowance_.longest_run || Capped(now) ||
+      limit <= by_allowance_.longest_run * MostPayers(now, wish.optional))
+    return AskWithin(now, wish);
+  if (NeverFits(now, wish.fixed + wish.item, wish.optional)) return {};
+  const Duration item = Times(MostRoom(now, wish.optional), 1 / kOverrun);
+  const Permit permit =
+      AskWithin(now, {.items = item, .item = item, .optional = wish.optional, .exact_item = {Millis(item)}});
+  return permit ? Permit{permit.lane, permit.start, wish.item, limit, Duration::max(), 1} : permit;
+}
+
+MeteredLanes::Permit MeteredLanes::AskWithin(Time now, const Wish& wish) {
   if (wish.optional && !MayAddOptional(now)) return {};
   // However long their items take, so few lanes cannot pass the allowance.
   if (wish.optional && now < slowed_at_ + kOverrunRepeats &&
@@ -708,6 +732,8 @@ Duration MeteredLanes::Blocked(Time now, Duration length) {
   length += std::min(Times(length, kOverrun - 1), by_allowance_.spare);
   if (length > RoomBesideHung(now).value_or(length)) return kWindow / 4;
   if (running() > 0) return {};
+  if (!NeverFits(now, length, false) && !Capped(now) && length > by_allowance_.longest_run * count())
+    length = MostRoom(now, false);
   const int payers = PayersFor(now, length, count());
   int lacking = payers;
   absl::InlinedVector<Time, 16> later;

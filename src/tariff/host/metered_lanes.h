@@ -133,6 +133,12 @@ class MeteredLanes {
   int Width(Time now) const { return std::min(Working(now), by_allowance_.width); }
   bool MayAddOptional(Time now) const { return Busy(now) < Width(now); }
 
+  // Whether a call that cannot be cut below this length must wait for ever. Under a cap the allowance may
+  // yet rise, so there it says no.
+  bool NeverFits(Time now, Duration length, bool optional) const {
+    return length > by_allowance_.longest_run && !Capped(now) &&
+           std::min(length, kWindow) > MostRoom(now, optional);
+  }
   Permit Ask(Time now, const Wish& wish);
   // The call that Ask has just permitted, with no parts yet. Its caller fills it within the permit, and may
   // then Run it.
@@ -279,6 +285,12 @@ class MeteredLanes {
   // How many lanes pay for a call that needs this much room. It takes more than are `free` only if it must.
   int PayersFor(Time now, Duration room, int free) const;
   int SeveralPayersFor(Time now, Duration room, int free) const;
+  bool Capped(Time now) const { return lapse_ < now + 2 * longest_lease_; }
+  // The most room that rested lanes could give a call together, or that any call could need.
+  Duration MostRoom(Time now, bool optional) const;
+  int MostPayers(Time now, bool optional) const;
+  // For a wish that the windows can hold, with room to run over.
+  Permit AskWithin(Time now, const Wish& wish);
   // For the lane's part of a call that has so many `payers`.
   Permit AskLane(Time now, int lane, const Wish& wish, int payers);
   // Asks the idle lanes in turn, from the `first` on.

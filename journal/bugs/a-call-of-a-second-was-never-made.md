@@ -1,0 +1,14 @@
+# A call of about a second was never made
+
+**Found by** an independent, model-run check of Tariff in front of an HTTP service.
+
+**How it showed.** One lane at `host_budget = 1` never ran a baseline of 1.2 s. On four idle lanes, a request of value 1000 got the baseline while one of value 4 got more, since its best depth took 2.4 s.
+
+**Cause.** The meter wanted one and a half times a call's length to fit in a window of one second. A job whose call could never fit was stopped, and did not aim lower.
+
+**Fix.** No call puts more than a second into any window. So one that is too long for the usual margin asks for that much, or for all the room that rested lanes can have. A job whose target still cannot fit aims at the depth before it.
+Under a cap a call must also fit in a sublease, so this applies only without one.
+
+**Cost.** On less than one lane's allowance, such a call has less than the usual room to run over.
+
+**Tests.** `LongCalls.*`.

@@ -63,7 +63,7 @@ double BaselineMs(const Policy& policy, const Pipeline& pipeline) {
 // Why all of the product's requests would be refused. Empty if they would not.
 std::string WhyUnserved(const Policy& policy, const Pipeline& pipeline, const wire::FleetStatus& status) {
   if (NoHostHolds(status, pipeline.catalog(), kBaseline))
-    return "no running host has the scorers of its baseline";
+    return "no running host has the scorers of its baseline, or its number among any --depth-values";
   const double ms = BaselineMs(policy, pipeline);
   if (ms <= kMostTimeForBaseline * Millis(pipeline.deadline())) return "";
   return absl::StrFormat("its baseline takes %.3g ms at the stated costs, and its deadline is %g ms", ms,
@@ -80,7 +80,7 @@ absl::Status Outage(const std::string& forecast) {
 bool NoHostHolds(const wire::FleetStatus& status, const Catalog& catalog, int depth) {
   return !status.inventories().empty() && std::ranges::none_of(status.inventories(), [&](const auto& listed) {
     const auto inventory = Inventory::Parse(std::vector(listed.scorers().begin(), listed.scorers().end()));
-    return !inventory.ok() || Has(catalog.DepthsWith(inventory->Of(catalog)), depth);
+    return !inventory.ok() || Has(inventory->Depths(catalog), depth);
   });
 }
 

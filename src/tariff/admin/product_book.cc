@@ -73,7 +73,7 @@ const std::vector<int>* ProductBook::ServedBy(PoolKey pool, const Pipelines& pip
   known.served.clear();
   for (const PipelinePtr& pipeline : pipelines.all()) {
     const Catalog& catalog = pipeline->catalog();
-    if (Has(catalog.DepthsWith(known.inventory.Of(catalog)), kBaseline))
+    if (Has(known.inventory.Depths(catalog), kBaseline))
       known.served.push_back(static_cast<int>(known.layouts.size()));
     known.layouts.push_back(pipeline->id());
   }

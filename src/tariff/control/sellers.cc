@@ -104,7 +104,7 @@ void AddPool(Time now, const Snapshot& snapshot, const PoolBook& pools, const Ta
     if (held == 0) continue;
     const Pipeline& pipeline = *snapshot.pipelines().all()[product];
     const ScorerSet resumable = pools.Find(*tally.key)->resumes() ? held : 0;
-    const DepthSet depths = pipeline.catalog().DepthsWith(held);
+    const DepthSet depths = pools.Find(*tally.key)->inventory.Depths(pipeline.catalog());
     if (!Has(depths, kBaseline) && resumable == 0) continue;
     seller.pools.back().products.set(product, Has(depths, kBaseline));
     seller.pools.back().finishes.set(product, !Has(depths, kBaseline));

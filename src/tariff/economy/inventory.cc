@@ -58,6 +58,27 @@ ScorerSet Inventory::Of(const Catalog& catalog) const {
   return held;
 }
 
+std::string Inventory::Size(int items) { return absl::StrCat("*=", items); }
+
+bool Inventory::HasSizeOf(const Catalog& catalog, int depth) const {
+  const std::string sizes = Spelled(catalog.product(), "*=");
+  const auto first = std::ranges::lower_bound(names_, sizes);
+  if (first == names_.end() || !first->starts_with(sizes)) return true;
+  const std::vector<Stage>& stages = catalog.depths()[depth].stages;
+  return stages.size() == 1 &&
+         std::ranges::binary_search(names_, Spelled(catalog.product(), Size(stages[0].items)));
+}
+
+DepthSet Inventory::Depths(const Catalog& catalog) const {
+  DepthSet depths = catalog.DepthsWith(Of(catalog));
+  if (names_.empty()) return depths;
+  if (!HasSizeOf(catalog, kBaseline)) return 0;
+  for (int depth = 1; depth < catalog.depth_count(); ++depth) {
+    if (!HasSizeOf(catalog, depth)) depths &= ~(DepthSet{1} << depth);
+  }
+  return depths;
+}
+
 PoolKey Inventory::KeyOn(std::string_view hardware) const {
   uint64_t hash = 0;
   Absorb(hash, hardware);

@@ -27,17 +27,22 @@ std::string Lacks(const Pipelines& pipelines, std::vector<std::string> scorers, 
   const bool serves = std::ranges::any_of(pipelines.all(), [&](const PipelinePtr& pipeline) {
     const Catalog& catalog = pipeline->catalog();
     const ScorerSet held = inventory->Of(catalog);
-    return Has(catalog.DepthsWith(held), kBaseline) ||
+    return Has(inventory->Depths(catalog), kBaseline) ||
            (resumes && (pipeline->splits().Finished(held) & catalog.enabled()) != 0);
   });
   std::vector<std::string> lacking;
   for (const PipelinePtr& pipeline : pipelines.all()) {
     const Catalog& catalog = pipeline->catalog();
     const ScorerSet held = inventory->Of(catalog);
-    if ((held == 0 && serves) || catalog.DepthsWith(held) == catalog.enabled()) continue;
+    if ((held == 0 && serves) || inventory->Depths(catalog) == catalog.enabled()) continue;
     const std::string prefix = pipeline->name() == kDefaultProduct ? "" : pipeline->name() + "/";
     for (int index = 0; const auto& scorer : pipeline->table().scorers()) {
       if (!Has(held, index++) && !scorer.disabled()) lacking.push_back(prefix + scorer.name());
+    }
+    for (int depth = 0; depth < catalog.depth_count(); ++depth) {
+      if (Has(catalog.DepthsWith(held), depth) && !inventory->HasSizeOf(catalog, depth))
+        lacking.push_back(
+            absl::StrCat("an entry of --depth-values for ", prefix, catalog.depths()[depth].name));
     }
   }
   if (lacking.empty()) return "";

@@ -69,7 +69,7 @@ ProductShelf::Product* ProductShelf::Search(std::string_view name) {
 void ProductShelf::Stock(Time now, Product& product) {
   const Catalog& catalog = product.pipeline->catalog();
   const ScorerSet scorers = inventory_.Of(catalog);
-  product.depths = catalog.DepthsWith(scorers);
+  product.depths = inventory_.Depths(catalog);
   product.scorers = scorers;
   product.finishes = resumes_ && (product.pipeline->splits().Finished(scorers) & catalog.enabled()) != 0;
   product.pace = scorers != 0 ? &scheduler_.pace(*product.pipeline) : nullptr;

@@ -173,7 +173,7 @@ ProductView Pools::ViewOf(const PipelinePtr& pipeline) const {
     if (pool.size == 0 || !pool.hardware) continue;
     const ScorerSet held = pool.inventory.Of(catalog);
     const Stock stock{
-        .pool = index, .depths = catalog.DepthsWith(held), .resumable = pool.resumes ? held : 0};
+        .pool = index, .depths = pool.inventory.Depths(catalog), .resumable = pool.resumes ? held : 0};
     (Has(stock.depths, kBaseline) ? product.stocks : product.finishers).push_back(stock);
   }
   const auto is_fed = [&](const Stock& second) {

@@ -8,4 +8,4 @@
 - **Tried.** Purging the allocator whenever an eighth of the cap had been freed. With mixed answers from four gateways, a proxy then grew by 46 to 57 MB, against 59 to 88. With 15 MB answers from eight, it grew by
   58 to 78, against 66 to 72 (four runs each). So that is not enough without counting the links, and it is not in use.
 - **Cost.** Under a small cap, fewer of a burst of long answers arrive.
-- **Tests.** `MemoryTest.ALinkWhosePeerDoesNotRead*`, `LongAnswersTest.AreRefusedBeyondTheMemory*`. `KnownBugOfMemory.*` is expected to fail.
+- **Tests.** `MemoryTest.ALinkWhosePeerDoesNotRead*`, `LongAnswersTest.AreRefusedBeyondTheMemory*`.

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <asio/ip/tcp.hpp>
 #include <list>
 
@@ -264,12 +262,15 @@ TEST_F(MemoryTest, RequestsInFlightLeaveRoomForAnotherCaller) {
   EXPECT_TRUE(RunUntil([&] { return front_->in_flight() == 0; }));
 }
 
-using KnownBugOfMemory = NetTest;
+using MemoryOfAProxy = NetTest;
 
-TEST_F(KnownBugOfMemory, ALinkToAGatewayTakesALongAnswerThatItHasNoMemoryFor) {
+TEST_F(MemoryOfAProxy, ALinkToAGatewayRefusesALongAnswerThatItHasNoMemoryFor) {
   End gateway(loop_, nullptr);
-  gateway.on_message = [&](LinkId link, const wire::Message&) {
-    gateway.board.Send(link, Answer(Request(1, 3 << 20)));
+  gateway.on_message = [&](LinkId link, const wire::Message& asked) {
+    const uint64_t tag = asked.call().request_id();
+    wire::Message answer = Answer(Request(tag, tag == 1 ? 3 << 20 : 500'000));
+    answer.mutable_response()->set_tag(tag);
+    gateway.board.Send(link, std::move(answer));
   };
   const std::unique_ptr<GrpcFront> front = GrpcFront::Open(gateway.board, "127.0.0.1:0", nullptr).value();
   End proxy(loop_, RankStreamDialler({}));
@@ -281,7 +282,15 @@ TEST_F(KnownBugOfMemory, ALinkToAGatewayTakesALongAnswerThatItHasNoMemoryFor) {
   proxy.board.SendCopy(link, call);
   ASSERT_TRUE(RunUntil([&] { return !proxy.messages.empty(); }));
   const size_t taken = proxy.messages.back().response().answer().payload().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, size_t{1} << 20), "taken");
+  EXPECT_LE(taken, size_t{1} << 20);
+  EXPECT_EQ(proxy.messages.back().response().tag(), 1);
+  EXPECT_EQ(proxy.messages.back().response().refusal().reason(), v1::Refusal::TOO_MANY_REQUESTS);
+
+  *call.mutable_call() = Request(2);
+  proxy.board.SendCopy(link, call);
+  ASSERT_TRUE(RunUntil([&] { return proxy.messages.size() == 2; }));
+  EXPECT_EQ(proxy.messages.back().response().answer().payload().size(), 500'000);
+  EXPECT_EQ(proxy.board.link_memory()->held(), 0);
 }
 
 }  // namespace

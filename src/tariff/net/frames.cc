@@ -84,8 +84,12 @@ absl::Status Deframer::Feed(std::string_view bytes, OnFrame on_frame, LookAhead 
       return absl::ResourceExhaustedError(
           absl::StrCat("a message of ", size, " bytes is over the limit of ", max_body_));
     }
-    std::string_view body = Cut(bytes, size - body_.size());
-    if (!body_.empty() || body.size() < size) {
+    std::string_view body = Cut(bytes, size - body_.size() - dropped_);
+    if (dropped_ > 0) {
+      dropped_ += body.size();
+      if (body_.size() + dropped_ < size) break;
+      body = body_;
+    } else if (!body_.empty() || body.size() < size) {
       body_.reserve(size);
       body = body_.append(body);
       if (body.size() < size) break;

@@ -58,9 +58,15 @@ class Deframer {
   std::string_view Unfinished(uint8_t type) const {
     return header_.starts_with(static_cast<char>(type)) ? body_ : std::string_view();
   }
+  // Keeps only so many bytes of that frame, fewer than it has. Those are delivered when the frame ends.
+  void Truncate(size_t kept) {
+    dropped_ += body_.size() - kept;
+    body_.substr(0, kept).swap(body_);
+  }
   // Frees the frame. It must not be fed again.
   void Abandon() {
     header_.clear();
+    dropped_ = 0;
     std::string().swap(body_);
   }
 
@@ -68,6 +74,7 @@ class Deframer {
   size_t max_body_;
   std::string header_;
   std::string body_;
+  size_t dropped_ = 0;
 };
 
 }  // namespace tariff

@@ -454,7 +454,7 @@ void GrpcConnection::OnData(GrpcCall& call, std::string_view bytes) {
   const absl::Status status =
       call.deframer_.Feed(bytes, deliver, [&](std::string_view frames) { return call.LookAhead(frames); });
   if (!status.ok()) Fail(call, status);
-  if (serves_ && listening()) call.OnPart(now_, call.deframer_.Unfinished(kUncompressed));
+  if (listening()) call.OnPart(now_, call.deframer_.Unfinished(kUncompressed));
   Account(call);
 }
 

@@ -54,7 +54,7 @@ class GrpcCall {
   virtual size_t LookAhead(std::string_view /*frames*/) { return SIZE_MAX; }
   // At a server: a read has ended, and the call that began in it has had no whole message.
   virtual void OnAwaited(Time /*now*/) {}
-  // At a server: the beginning of an uncompressed message that has yet to arrive whole.
+  // The beginning of an uncompressed message that has yet to arrive whole.
   virtual void OnPart(Time /*now*/, std::string_view /*beginning*/) {}
   // At a client: the server is stopping, and wants no more than what it has been sent.
   virtual void OnGoAway() {}
@@ -78,6 +78,8 @@ class GrpcCall {
   bool finished() const { return finished_; }
   // Part of a message has come, and its first bytes as early as `arrived`.
   bool mid_message() const { return deframer_.held() > 0; }
+  // In OnPart: OnMessage is to get only so many bytes of that message, fewer than have come.
+  void TruncateMessage(size_t kept) { deframer_.Truncate(kept); }
   // At a server: whether it has the memory to write this many bytes. Once a call has asked, what it has yet
   // to send counts as a backlog.
   bool AskRoomFor(size_t bytes);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/frame/codec.h"
@@ -78,6 +79,24 @@ v1::RankResponse ErrorFor(std::string_view unparsable, const absl::Status& why) 
 
 frame::Response RefusalOf(uint64_t tag, uint64_t request_id, v1::Refusal::Reason reason) {
   return {.tag = tag, .request_id = request_id, .outcome = {.refusal = frame::Refusal{.reason = reason}}};
+}
+
+// From its first bytes. Either encoding has the tag before the answer.
+uint64_t TagOfResponse(std::string_view beginning) {
+  using google::protobuf::internal::WireFormatLite;
+  uint64_t tag = 0;
+  if (beginning.starts_with(kFrameMark)) {
+    std::memcpy(&tag, beginning.data() + 1, sizeof tag);
+    return tag;
+  }
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(beginning.data()),
+                                               static_cast<int>(beginning.size()));
+  uint32_t field = input.ReadTag();
+  while (WireFormatLite::GetTagFieldNumber(field) == v1::RankResponse::kRequestIdFieldNumber &&
+         WireFormatLite::SkipField(&input, field))
+    field = input.ReadTag();
+  const bool tagged = WireFormatLite::GetTagFieldNumber(field) == v1::RankResponse::kTagFieldNumber;
+  return tagged && input.ReadVarint64(&tag) ? tag : 0;
 }
 
 void AppendFieldHead(int field, size_t length, std::string& out) {
@@ -504,15 +523,34 @@ class DialledCall final : public GrpcCall, public Link {
     return connection_ ? ExpectResponses(frames, board_.role()) : SIZE_MAX;
   }
 
+  void OnPart(Time /*now*/, std::string_view beginning) override {
+    if (beginning.size() < kLargeGrpcBytes) return;
+    if (!arriving_) arriving_.emplace(board_.link_memory());
+    arriving_->Set(beginning.size());
+    truncated_ = arriving_->OverLimit();
+    if (!truncated_) return;
+    TruncateMessage(kBytesWithTag);
+    arriving_.reset();
+  }
+
   void OnMessage(Time now, std::string_view bytes) override {
     if (!connection_) return;
+    arriving_.reset();
+    if (std::exchange(truncated_, false)) {
+      frame::Response refusal = RefusalOf(TagOfResponse(bytes), 0, v1::Refusal::TOO_MANY_REQUESTS);
+      refusal.received = received_;
+      return board_.Deliver(now, id_, &refusal);
+    }
     if (bytes.starts_with(kFrameMark)) {
       frame::Response response;
-      return frame::Parse(bytes.substr(1), response).ok() ? board_.Deliver(now, id_, &response) : Cancel();
+      if (!frame::Parse(bytes.substr(1), response).ok()) return Cancel();
+      received_ = response.received;
+      return board_.Deliver(now, id_, &response);
     }
     wire::Message message;
     if (!message.mutable_response()->ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
       return Cancel();
+    received_ = message.response().received();
     fixed_ = fixed_ || message.response().pulse().frame_layout() == frame::kLayout;
     board_.Deliver(now, id_, std::move(message));
   }
@@ -523,11 +561,18 @@ class DialledCall final : public GrpcCall, public Link {
     board_.role().OnClose(now, id_);
   }
 
+  static constexpr size_t kBytesWithTag = 32;
+
   Switchboard& board_;
   const LinkId id_;
   // Null once the link is closed, which also frees this call.
   std::shared_ptr<GrpcConnection> connection_;
   bool fixed_ = false;
+  // As the last response stated it.
+  uint64_t received_ = 0;
+  // For a long answer that is arriving. One for which there is no memory is truncated, and then refused.
+  std::optional<LinkMemory::Account> arriving_;
+  bool truncated_ = false;
 };
 
 }  // namespace

@@ -46,6 +46,8 @@ class LoopClient {
   void ChargeWith(uint64_t request, Caller::Charger charger) {
     caller_->ChargeWith(request, std::move(charger));
   }
+  // Long answers count against it while they arrive. Past it, they become TOO_MANY_REQUESTS.
+  void set_link_memory(std::shared_ptr<LinkMemory> memory) { network_.set_link_memory(std::move(memory)); }
   // For requests that you refuse instead of sending them, so that the fleet's figures have them.
   void CountRefusals(v1::Refusal::Reason reason, uint32_t count) { caller_->CountRefusals(reason, count); }
   // Whether some gateway takes requests.

@@ -157,6 +157,7 @@ absl::Status RunProxy(Node& node, ProxyOptions options) {
   if (!opened.ok()) return opened.status();
   GrpcFront& front = **opened;
   spdlog::info("serving gRPC on {}, in plaintext", front.address());
+  (*client)->set_link_memory(node.network().link_memory());
   front.AwaitRole();
   node.on_drain = [&] { front.Drain(); };
   node.wind_up = [&] { return front.WindUp(); };

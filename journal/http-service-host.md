@@ -35,7 +35,7 @@ It takes a service that answers twice, or a body that holds a response, but then
 | **A new connection for each call,** as stock nginx makes. | Sound, since no socket ever carries two callers' bytes. |
 
 It also ended the race with a service that closes an idle connection, and so the rule for which calls may be repeated. The host closes with a reset once it has the whole response,
-or `TIME_WAIT` would use up its ports at about 470 calls a second beyond loopback. It looks a name up again only when the last address fails.
+or `TIME_WAIT` would use up its ports at about 470 calls a second beyond loopback.
 
 The price is the host's processor time, in microseconds an answer. These are three alternating runs of `bench/http-cost --connections 32`, at a load of about 35 on 32 cores:
 

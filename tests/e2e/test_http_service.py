@@ -1,18 +1,22 @@
 """Stock HTTP clients call a service through a fleet."""
 
 import concurrent.futures
+import contextlib
 import http.client
 import json
 import os
 import socket
 import subprocess
+import threading
 import time
 
 import pytest
 
 from example_fleet import EXAMPLES, ExampleFleet
 from harness import wait_for
-from service_fleet import ServiceFleet
+from known_bug import known_bug, promise
+from name_servers import isolated
+from service_fleet import POLICY, Replica, ServiceFleet
 
 VALUABLE = {"X_Tariff_Value": 1000}
 
@@ -98,7 +102,7 @@ def test_a_callers_connection_is_kept_alive_and_no_two_calls_share_one(fleet):
 
 def test_a_caller_that_closes_its_sending_side_gets_its_response(fleet):
     with socket.create_connection((fleet.ip, 7480), 30) as link:
-        link.sendall(b"GET /half HTTP/1.1\r\nX-Tariff-Value: 0\r\n\r\n")
+        link.sendall(b"GET /half HTTP/1.1\r\nHost: x\r\nX-Tariff-Value: 0\r\n\r\n")
         link.shutdown(socket.SHUT_WR)
         heard = link.makefile("rb").read()
     assert heard.startswith(b"HTTP/1.1 200 OK\r\n") and heard.endswith(b"\r\n\r\n/half?depth=100\n")
@@ -157,6 +161,31 @@ def test_the_depth_goes_in_a_json_field_once_the_service_is_ready(new_fleet):
     assert reply.body == b'/\n{"id": 1.10, "options": {"effort": "high"}}'
     assert "not JSON" in new_fleet.ask("/", b"id=1").json()["error"]
 
+    def apply(old, new, *flags):
+        (new_fleet.folder / "new.toml").write_text(POLICY.replace(f"search = {old} ", f"search = {new} "))
+        return new_fleet.run("policy", "apply", new_fleet.folder / "new.toml", *flags)
+
+    wait_for(lambda: "--depth-values" in apply(100, 150, "--dry-run").stderr, "the baseline's rejection")
+    assert apply(1000, 1200).returncode == 0
+    new_fleet.await_log("host0", "an entry of --depth-values for full")
+
+
+@isolated
+def test_calls_follow_the_services_name_while_its_old_address_still_listens(own, names):
+    (own.folder / "service").mkdir()
+    with contextlib.closing(ServiceFleet(own.folder / "service")) as fleet:
+        fleet.start_routers()
+        fleet.replicas = [Replica((ip, 8000), 200) for ip in ("127.0.7.1", "127.0.7.2")]
+        names.addresses["search"] = ["127.0.7.1"]
+        fleet.start_role("host", "host", "--class", "standard", "--number", 0, "--lanes", 2,
+                         "--service", "http://search.test:8000", "--depth-query", "depth")
+        fleet.await_depth("full", **VALUABLE)
+        names.addresses["search"] = ["127.0.7.2"]
+        wait_for(lambda: fleet.ask() and fleet.replicas[1].calls, "a call to the new address")
+        names.ignored = lambda server, name: True
+        fleet.replicas[0].calls.clear()
+        assert {fleet.ask().status for _ in range(20)} == {200} and not fleet.replicas[0].calls
+
 
 def test_no_answer_is_lost_or_mixed_up_while_a_replica_restarts_and_threads_share_the_load(new_fleet):
     new_fleet.start_routers()
@@ -196,3 +225,18 @@ def test_a_stalled_service_gets_no_more_calls_than_it_has_lanes_and_then_serves_
     assert {reply.status for reply in replies} == {503}
     new_fleet.await_depth("full", **VALUABLE)
     assert 1 <= len(during) <= 2
+
+
+@known_bug("a handler that never looks at its connection holds its lane until --hang-s")
+def test_a_handler_that_hangs_stops_no_other_request(new_fleet):
+    new_fleet.start_routers(POLICY.replace("deadline_ms = 3000", "deadline_ms = 1000"))
+    replica = new_fleet.add_replica()
+    new_fleet.await_depth("full", **VALUABLE)
+    ended = threading.Event()
+    replica.status_for = lambda call: ("/hangs" not in call.path or ended.wait(60)) and 200
+    wait_for(lambda: new_fleet.ask("/hangs") and len(new_fleet.calls("/hangs")) == 2, "two hung calls")
+    until = time.monotonic() + 4
+    while (status := new_fleet.ask().status) != 200 and time.monotonic() < until:
+        time.sleep(0.1)
+    ended.set()
+    promise(status == 200, "a service that answers other requests gets them")

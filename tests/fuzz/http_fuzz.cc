@@ -56,8 +56,11 @@ void CheckSent(const service::Service& service, const std::string& payload) {
           sent.find("\r\nHost: service.test\r\n") == sent.find('\r'));
   if (service.place == service::Service::Place::kQuery) Require(reader.head().target.ends_with("d=400"));
   if (service.place == service::Service::Place::kHeader) Require(reader.head().Find("d") == "400");
-  if (service.place == service::Service::Place::kField && !body.empty())
-    Require(nlohmann::json::parse(body)["a"]["b"] == 400);
+  if (service.place != service::Service::Place::kField) return;
+  // This parser takes no half of a surrogate pair, and no number beyond a double. Both pass the host.
+  nlohmann::json json = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
+  const size_t start = payload.find("\r\n\r\n");
+  Require(json.is_discarded() ? !nlohmann::json::accept(payload.substr(start)) : json["a"]["b"] == 400);
 }
 
 }  // namespace

@@ -4,11 +4,14 @@
 #include <unistd.h>
 
 #include <array>
+#include <future>
+#include <regex>
 
 #include "absl/strings/match.h"
 #include "absl/strings/str_split.h"
 #include "net/harness.h"
 #include "tariff/net/connector.h"
+#include "tariff/net/conversions.h"
 #include "tariff/net/http_message.h"
 #include "tariff/net/networks.h"
 
@@ -45,10 +48,12 @@ class HttpFrontTest : public NetTest {
     const RawPeer peer(loop_, address_, options, request);
     EXPECT_TRUE(
         RunUntil([&] { return peer.ended || absl::StrContains(peer.heard, "close\r\n\r\n{\"error"); }));
-    return peer.heard;
+    return std::regex_replace(peer.heard, std::regex(R"(Date: \w{3}, \d\d \w{3} \d{4} [\d:]{8} GMT\r\n)"),
+                              "");
   }
-  static std::string Get(const std::string& headers = "", const std::string& path = "/") {
-    return "GET " + path + " HTTP/1.1\r\nConnection: close\r\n" + headers + "\r\n";
+  static std::string Get(const std::string& headers = "", const std::string& path = "/",
+                         const std::string& connection = "close") {
+    return "GET " + path + " HTTP/1.1\r\nHost: x\r\nConnection: " + connection + "\r\n" + headers + "\r\n";
   }
   static std::string Json(const std::string& body) {
     return absl::StrCat("POST /tariff/v1/rank HTTP/1.0\r\nContent-Length: ", body.size(), "\r\n\r\n", body);
@@ -84,7 +89,7 @@ TEST_F(HttpFrontTest, PassesARequestAndItsAnswerThrough) {
       "HTTP/1.1 404 Gone Fishing\r\nSet-Cookie: a\r\nSet-Cookie: b\r\nX-Tariff-Depth: wide\\r\\nAdded: 1\r\n"
       "X-Tariff-Stop: PRICE\r\nX-Tariff-Host: east/a/0\r\nX-Tariff-Version: 3\r\nX-Tariff-Receipt: YWJj\r\n"
       "Content-Length: 7\r\nConnection: close\r\n\r\nnothing");
-  EXPECT_EQ(last().payload(), "POST /a?b=c HTTP/1.1\r\ntraceparent: 00-a\r\n\r\nbody");
+  EXPECT_EQ(last().payload(), "POST /a?b=c HTTP/1.1\r\ntraceparent: 00-a\r\nVia: 1.1 tariff\r\n\r\nbody");
   EXPECT_EQ(std::tuple(last().value(), last().user_id(), last().product(), last().time_left_us(),
                        last().traceparent()),
             std::tuple(2.5, 7, "ads", 50'000, "00-a"));
@@ -123,7 +128,10 @@ TEST_F(HttpFrontTest, NamesWhatIsWrongWithBadInput) {
       {"\x16\x03\x01 a TLS hello", 400, "malformed"},
       {"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", 400, "version"},
       {"GET / HTTP/1.1\nHost: a\n\n", 400, "malformed"},
-      {Get("", "http://other.test/"), 400, "must be a path"},
+      {Get("", "ftp://other.test/"), 400, "must be a path"},
+      {Get("", "http://other.test#a"), 400, "must be a path"},
+      {Get("Host: y\r\n"), 400, "one Host"},
+      {"GET / HTTP/1.1\r\n\r\n", 400, "one Host"},
       {Get("", "/tariff/v1/rank"), 404, "only POST"},
       {Get("A: b\r\n c\r\n"), 400, "folded"},
       {Get("Content-Length: 1\r\nContent-Length: 2\r\n"), 400, "Content-Length"},
@@ -149,6 +157,106 @@ TEST_F(HttpFrontTest, NamesWhatIsWrongWithBadInput) {
   EXPECT_TRUE(end_.messages.empty());
 }
 
+TEST_F(HttpFrontTest, JsonThatProtobufsRulesForbidIsAnError) {
+  const auto floats = [](const char* list) {
+    return absl::StrCat(R"({"candidates": {"features": {"clicks": {"floats": )", list, "}}}}");
+  };
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {floats("[5, null, 4]"), "candidates.features.clicks.floats[] cannot be null"},
+      {floats("[[5], [4, 1]]"), "floats[] cannot be a list"},
+      {floats("5"), "floats cannot be a number"},
+      {floats(R"(["0x10"])"), "cannot be that text"},
+      {floats("[true]"), "cannot be true or false"},
+      {R"({"features": [1, null]})", "features[] cannot be null"},
+      {R"({"features": [1], "features": [2]})", "given twice"},
+      {R"({"user_id": 1, "userId": 2})", "given twice"},
+      {R"({"value": [1, 2]})", "value cannot be a list"},
+      {R"({"explain": "no"})", "explain cannot be that text"},
+      {R"({"estimate": {"quality": {"a": null}}})", "quality.a cannot be null"},
+      {R"({"estimate": {"quality": [{"key": "a", "value": 1}]}})", "quality cannot be a list"},
+      {R"({"candidates": [{"ids": [1]}]})", "candidates cannot be a list"},
+      {R"({"candidates": {"ids": [9007199254740993.0]}})", "would round"},
+      {R"({"candidates": {"ids": [18446744073709551616]}})", "would round"},
+      {R"({"candidates": {"ids": ["9007199254740993.0"]}})", "not a RankRequest"},
+      {R"({"candidates": {"ids": [1.5]}})", "not a RankRequest"},
+      {R"({"candidates": {"ids": [-1]}})", "not a RankRequest"},
+      {"{value: 1}", "no JSON"},
+      {"null", "it cannot be null"}};
+  for (const auto& [json, words] : cases)
+    EXPECT_THAT(Ask(Json(json)), AllOf(StartsWith("HTTP/1.1 400"), HasSubstr(words))) << json;
+  EXPECT_TRUE(end_.messages.empty());
+
+  EXPECT_THAT(
+      Ask(Json(R"({"value": null, "userId": "18446744073709551615", "request_id": 1e3, "estimate": null,
+      "features": ["NaN", "-1.5e3", 2], "payload": "aGk=", "explain": true, "surface": "feed",
+      "candidates": {"ids": [9007199254740993], "features": null, "context": {"a": {"strings": ["b"]}}}})")),
+      StartsWith("HTTP/1.1 200"));
+  EXPECT_EQ(std::tuple(last().user_id(), last().request_id(), last().features(1)),
+            std::tuple(UINT64_MAX, 1000, -1500));
+}
+
+TEST_F(HttpFrontTest, LongJsonThatWouldWaitTooLongIsRefusedUnconverted) {
+  std::string features = "0";
+  for (int index = 1; index < 200'000; ++index) features += ",0";
+  const std::string head = "{\"features\": [" + features + "]";
+  // The parser would find the last field's name wrong.
+  for (const char* tail : {R"(, "time_left_us": 100, "wrong": 1})", R"(, "timeLeftUs": "100", "wrong": 1})"})
+    EXPECT_THAT(Ask(Json(head + tail)), HasSubstr("X-Tariff-Refusal: OVERLOADED"));
+  end_.longest_request = Duration(100);
+  EXPECT_THAT(Ask(Json(head + "}")), HasSubstr("X-Tariff-Refusal: OVERLOADED"));
+  EXPECT_EQ(end_.unseen_refusals, 3);
+  EXPECT_TRUE(end_.messages.empty());
+}
+
+TEST_F(HttpFrontTest, ConversionsHoldUpNoAcceptGoAnswersFirstAndLeaveWithTheirTickets) {
+  using enum Conversions::Kind;
+  Conversions conversions(loop_, 1);
+  std::promise<void> release;
+  std::vector<std::unique_ptr<Conversions::Ticket>> tickets;
+  std::vector<int> worked;
+  std::vector<int> ended;
+  const auto add = [&](Conversions::Kind kind, int name) {
+    tickets.push_back(conversions.Add(
+        kind, 1000, [&worked, name] { worked.push_back(name); }, [&ended, name] { ended.push_back(name); }));
+  };
+  tickets.push_back(conversions.Add(
+      kRequest, 1000, [held = release.get_future().share()] { held.wait(); }, [&] { ended.push_back(0); }));
+  ASSERT_TRUE(RunUntil([&] { return tickets.front()->begun(); }));
+  for (int name = 1; name < 40; ++name) add(kRequest, name);
+  EXPECT_EQ(conversions.Wait(), conversions.Forecast(kRequest, 40'000));
+  EXPECT_THAT(Ask(Get("", "/tariff/health")), StartsWith("HTTP/1.1 200"));
+
+  tickets.erase(tickets.begin(), tickets.end() - 1);
+  EXPECT_EQ(conversions.Wait(), conversions.Forecast(kRequest, 2000));
+  add(kAnswer, 40);
+  release.set_value();
+  ASSERT_TRUE(RunUntil([&] { return ended.size() == 2; }));
+  EXPECT_THAT(worked, ElementsAre(40, 39));
+  EXPECT_THAT(ended, ElementsAre(40, 39));
+}
+
+TEST_F(HttpFrontTest, APipelinedRequestsTimeCountsFromItsArrival) {
+  const auto answer = std::exchange(respond_, [](const auto&, auto&) {});
+  const RawPeer peer(loop_, address_, {}, Get("", "/1", "keep-alive") + Get("", "/2"));
+  ASSERT_TRUE(RunUntil([&] { return !end_.messages.empty(); }));
+  const Time later = Now() + 50ms;
+  RunUntil([&] { return Now() > later; });
+  respond_ = answer;
+  end_.on_message(end_.opened.back(), end_.messages.back());
+  ASSERT_TRUE(RunUntil([&] { return end_.messages.size() == 2; }));
+  EXPECT_GE(end_.messages.back().waited_us(), 50'000);
+}
+
+TEST_F(HttpFrontTest, ADrainLeavesThePortOpenForANotice) {
+  end_.serving = false;
+  // The connection is made by the kernel, so no stall of this thread can make it late.
+  const Descriptor check(socket(AF_INET, SOCK_STREAM, 0));
+  const Endpoint port = Resolve(address_).value().front();
+  front_->Drain();
+  EXPECT_EQ(connect(check.get(), port.data(), port.size()), 0);
+  EXPECT_TRUE(RunUntil([&] { return front_->listener() == nullptr; }));
+}
+
 TEST_F(HttpFrontTest, AnswersPipelinedRequestsInOrderOrClosesAfterTheLastThatItRead) {
   const auto paths_in = [](const std::string& heard) {
     std::vector<std::string> paths;
@@ -157,15 +265,17 @@ TEST_F(HttpFrontTest, AnswersPipelinedRequestsInOrderOrClosesAfterTheLastThatItR
     }
     return paths;
   };
-  const std::string large = "POST /a HTTP/1.1\r\nContent-Length: 200000\r\n\r\n" + std::string(200'000, 'x');
-  EXPECT_THAT(paths_in(Ask("GET /1 HTTP/1.1\r\n\r\n\r\nHEAD /2 HTTP/1.1\r\n\r\nGET /3 HTTP/1.1\r\n\r\n" +
+  const std::string large =
+      "POST /a HTTP/1.1\r\nHost: x\r\nContent-Length: 200000\r\n\r\n" + std::string(200'000, 'x');
+  EXPECT_THAT(paths_in(Ask("GET /1 HTTP/1.1\r\nHost: x\r\n\r\n\r\nHEAD /2 HTTP/1.1\r\nHost: x\r\n\r\nGET /3 "
+                           "HTTP/1.1\r\nHost: x\r\n\r\n" +
                            Get("", "/4"))),
               ElementsAre("/1", "/3", "/4"));
   EXPECT_THAT(paths_in(Ask(large + large + Get("", "/b"))), ElementsAre("/a", "/a", "/b"));
 
   const auto answer = std::exchange(respond_, [](const auto&, auto&) {});
   end_.messages.clear();
-  const RawPeer peer(loop_, address_, {}, "GET /1 HTTP/1.1\r\n\r\n" + large);
+  const RawPeer peer(loop_, address_, {}, "GET /1 HTTP/1.1\r\nHost: x\r\n\r\n" + large);
   ASSERT_TRUE(RunUntil([&] { return !end_.messages.empty() && peer.stream->Delivered(); }));
   respond_ = answer;
   end_.on_message(end_.opened.back(), end_.messages.back());
@@ -211,6 +321,17 @@ TEST_F(HttpFrontTest, ARefusalIsA503UnlessAProxyHasABetterGateway) {
   EXPECT_THAT(Ask(Get("", "/tariff/health")), StartsWith("HTTP/1.1 503"));
 }
 
+TEST_F(HttpFrontTest, KeepsToTheRfcs) {
+  EXPECT_THAT(Ask(Get("", "http://other.test/a?b")), HasSubstr("GET /a?b HTTP/1.1"));
+  EXPECT_THAT(Ask(Get("", "HTTP://other.test?b")), HasSubstr("GET /?b HTTP/1.1"));
+  EXPECT_THAT(Ask(Get("", "/a?b=http://c/d")), HasSubstr("GET /a?b=http://c/d HTTP/1.1"));
+  EXPECT_THAT(Ask("POST / HTTP/1.0\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"),
+              AllOf(HasSubstr("Connection: close"), HasSubstr("Via: 1.0 tariff")));
+  const RawPeer peer(loop_, address_, {}, "HEAD / HTTP/1.1\r\nA: " + std::string(kMaxHttpHeadBytes, 'a'));
+  ASSERT_TRUE(RunUntil([&] { return !peer.heard.empty(); }));
+  EXPECT_THAT(peer.heard, AllOf(StartsWith("HTTP/1.1 431"), HasSubstr("\r\nDate: "), EndsWith("\r\n\r\n")));
+}
+
 TEST_F(HttpFrontTest, AnAnswerThatIsNoHttpIsA502) {
   for (const char* payload :
        {"", "ids", "HTTP/1.1 200 OK\r\nA: b\nC: d\r\n\r\n", "HTTP/1.1 101 Switch\r\n\r\n"}) {
@@ -222,7 +343,7 @@ TEST_F(HttpFrontTest, AnAnswerThatIsNoHttpIsA502) {
 TEST_F(HttpFrontTest, SlowAndIdleClientsAreDropped) {
   Open({.transfer_timeout = 300ms, .idle_timeout = 600ms});
   EXPECT_THAT(Ask("GET / HT"), StartsWith("HTTP/1.1 408"));
-  EXPECT_THAT(Ask("PUT / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 5\r\n\r\n"),
+  EXPECT_THAT(Ask("PUT / HTTP/1.1\r\nHost: x\r\nExpect: 100-continue\r\nContent-Length: 5\r\n\r\n"),
               StartsWith("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 408"));
   EXPECT_EQ(Ask(""), "");
   EXPECT_TRUE(RunUntil([&] { return front_->connections() == 0; }));
@@ -230,7 +351,7 @@ TEST_F(HttpFrontTest, SlowAndIdleClientsAreDropped) {
 
 TEST_F(HttpFrontTest, UploadsPastItsMemoryAreRefusedUnread) {
   Open({.memory_mb = 1});
-  EXPECT_THAT(Ask("POST /tariff/v1/rank HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n"),
+  EXPECT_THAT(Ask("POST /tariff/v1/rank HTTP/1.1\r\nHost: x\r\nContent-Length: 1000000\r\n\r\n"),
               HasSubstr("X-Tariff-Refusal: TOO_MANY_REQUESTS"));
   EXPECT_EQ(end_.unseen_refusals, 1);
   EXPECT_THAT(Ask(Get()), StartsWith("HTTP/1.1 200"));
@@ -249,7 +370,7 @@ TEST_F(HttpFrontTest, ACallerThatOnlyStopsSendingGetsItsResponses) {
   std::optional<Descriptor> socket;
   const Connector connector(loop_, address_, {}, [&](auto made) { socket = std::move(made).value(); });
   ASSERT_TRUE(RunUntil([&] { return socket.has_value(); }));
-  const std::string requests = "GET /1 HTTP/1.1\r\n\r\nGET /2 HTTP/1.1\r\n\r\n";
+  const std::string requests = "GET /1 HTTP/1.1\r\nHost: x\r\n\r\nGET /2 HTTP/1.1\r\nHost: x\r\n\r\n";
   ASSERT_EQ(write(socket->get(), requests.data(), requests.size()), requests.size());
   shutdown(socket->get(), SHUT_WR);
   std::string heard;
@@ -263,8 +384,9 @@ TEST_F(HttpFrontTest, ACallerThatOnlyStopsSendingGetsItsResponses) {
   respond_ = answer;
   end_.on_message(end_.opened.back(), end_.messages.back());
   ASSERT_TRUE(RunUntil(has_ended));
-  EXPECT_THAT(heard, AllOf(StartsWith("HTTP/1.1 200 OK"), HasSubstr("GET /1 HTTP/1.1\r\n\r\nHTTP/1.1 200 OK"),
-                           EndsWith("GET /2 HTTP/1.1\r\n\r\n")));
+  EXPECT_THAT(heard, AllOf(StartsWith("HTTP/1.1 200 OK"),
+                           HasSubstr("GET /1 HTTP/1.1\r\nVia: 1.1 tariff\r\n\r\nHTTP/1.1 200 OK"),
+                           EndsWith("GET /2 HTTP/1.1\r\nVia: 1.1 tariff\r\n\r\n")));
 }
 
 TEST_F(HttpFrontTest, AResponseWithoutItsBodyKeepsItsLength) {
@@ -278,8 +400,8 @@ TEST_F(HttpFrontTest, AResponseWithoutItsBodyKeepsItsLength) {
 TEST_F(HttpFrontTest, ADrainAnswersWhatHasBegunAndClosesTheRest) {
   const auto answer = std::exchange(respond_, [](const auto&, auto&) {});
   const RawPeer idle(loop_, address_, {});
-  const RawPeer uploading(loop_, address_, {}, "PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\n");
-  const RawPeer waiting(loop_, address_, {}, "GET / HTTP/1.1\r\n\r\n");
+  const RawPeer uploading(loop_, address_, {}, "PUT / HTTP/1.1\r\nHost: x\r\nContent-Length: 9\r\n\r\n");
+  const RawPeer waiting(loop_, address_, {}, "GET / HTTP/1.1\r\nHost: x\r\n\r\n");
   ASSERT_TRUE(RunUntil([&] { return !end_.messages.empty() && front_->connections() == 3; }));
   front_->Drain();
   ASSERT_TRUE(RunUntil([&] { return idle.ended.has_value(); }));

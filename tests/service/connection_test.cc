@@ -1,3 +1,6 @@
+#include <sys/socket.h>
+
+#include <array>
 #include <deque>
 #include <utility>
 
@@ -16,10 +19,12 @@ class ServiceConnectionTest : public NetTest {
   struct Reply {
     std::string bytes;
     bool closes = false;
+    // Its port closes too.
+    bool dies = false;
   };
   struct Peer : Stream::Handler {
-    Peer(std::unique_ptr<Stream> accepted, std::deque<Reply>& all)
-        : stream(std::move(accepted)), replies(all) {
+    Peer(std::unique_ptr<Stream> accepted, std::deque<Reply>& all, std::unique_ptr<Listener>& own)
+        : stream(std::move(accepted)), replies(all), listener(own) {
       stream->Start(*this);
     }
     void OnReady(Time /*now*/, const Credential& /*peer*/) override {}
@@ -27,19 +32,22 @@ class ServiceConnectionTest : public NetTest {
       ASSERT_FALSE(replies.empty());
       stream->Write(std::exchange(late, {}) + replies.front().bytes);
       if (replies.front().closes) stream->Finish();
+      if (replies.front().dies) listener.reset();
       replies.pop_front();
     }
-    void OnEnd(Time /*now*/, std::string_view /*why*/) override {}
+    void OnEnd(Time /*now*/, std::string_view why) override { ended = why; }
 
     std::unique_ptr<Stream> stream;
     std::deque<Reply>& replies;
+    std::unique_ptr<Listener>& listener;
     // Part of the last reply that is still on its way when the next request comes.
     std::string late;
+    std::optional<std::string> ended;
   };
 
   // The packed response, or the error's code.
   std::string Call(ServiceConnection::Request request = {}) {
-    request.bytes = "GET / HTTP/1.1\r\n\r\n";
+    if (request.bytes.empty()) request.bytes = "GET / HTTP/1.1\r\n\r\n";
     result_.reset();
     connection_.Call(std::move(request));
     EXPECT_TRUE(RunUntil([&] { return result_.has_value(); }));
@@ -50,7 +58,7 @@ class ServiceConnectionTest : public NetTest {
   std::deque<Peer> peers_;
   std::unique_ptr<Listener> listener_ =
       Listener::Open(loop_, "127.0.0.1:0", {}, [this](std::unique_ptr<Stream> stream) {
-        peers_.emplace_back(std::move(stream), replies_);
+        peers_.emplace_back(std::move(stream), replies_, listener_);
       }).value();
   std::optional<std::string> result_;
   ServiceConnection connection_{
@@ -70,6 +78,13 @@ TEST_F(ServiceConnectionTest, ReadsEveryFraming) {
   EXPECT_EQ(Call(), kPacked);
   EXPECT_EQ(Call(), kPacked);
   EXPECT_EQ(Call(), "HTTP/1.1 200 \r\n\r\nhi");
+}
+
+TEST_F(ServiceConnectionTest, AServiceThatAwaitsANextRequestSeesNoError) {
+  replies_ = {{kOk}};
+  EXPECT_EQ(Call(), kPacked);
+  ASSERT_TRUE(RunUntil([&] { return peers_.back().ended.has_value(); }));
+  EXPECT_EQ(peers_.back().ended, "");
 }
 
 TEST_F(ServiceConnectionTest, WhatFollowsAResponseLateIsNotTheNextCallsResponse) {
@@ -113,6 +128,50 @@ TEST_F(ServiceConnectionTest, NeverTakesAPartOrAnothersBytesForAResponse) {
   EXPECT_EQ(Call(), "INVALID_ARGUMENT");
   EXPECT_EQ(Call(), kPacked);
   EXPECT_EQ(peers_.size(), 6);
+}
+
+TEST_F(ServiceConnectionTest, ABodyThatEndsAtTheCloseIsWholeOnlyIfItsServiceLivesAndAnyJsonEnds) {
+  const std::string json = "HTTP/1.1 200 OK\r\nContent-Type: application/json; charset=utf-8\r\n\r\n";
+  replies_ = {{json + R"([{"id": 1})", true},
+              {json + R"([{"id": NaN}])", true},
+              {json + R"([{"id": 1}])", true},
+              {.bytes = kPacked, .closes = true, .dies = true}};
+  EXPECT_EQ(Call(), "ABORTED");
+  EXPECT_EQ(Call(), json + R"([{"id": NaN}])");
+  EXPECT_EQ(Call(), json + R"([{"id": 1}])");
+  EXPECT_EQ(Call(), "ABORTED");
+}
+
+TEST_F(ServiceConnectionTest, ARedirectToTheServicesOwnAddressBecomesRelative) {
+  const std::string own = "http://" + listener_->address();
+  const std::vector<std::pair<std::string, std::string>> cases = {{own + "/a/?b", "/a/?b"},
+                                                                  {own + "?b", "/?b"},
+                                                                  {own + "//other.test/", "/.//other.test/"},
+                                                                  {own + "0/a", own + "0/a"},
+                                                                  {"/a?to=" + own, "/a?to=" + own}};
+  for (const auto& [sent, passed] : cases) {
+    replies_ = {{"HTTP/1.1 308 Moved\r\nLocation: " + sent + "\r\nContent-Length: 0\r\n\r\n"}};
+    EXPECT_EQ(Call(), "HTTP/1.1 308 Moved\r\nLocation: " + passed + "\r\n\r\n");
+  }
+}
+
+TEST_F(ServiceConnectionTest, AResponseCountsThoughTheRequestCouldNotBeWritten) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+  // It is ready, and writes, before it first reads.
+  RawPeer peer(loop_, listener_->address(), {}, "a request");
+  peer.stream = Stream::Adopt(loop_, Descriptor(ends[0]), "", {.reads_after_failed_write = true}, {}, {});
+  peer.stream->Start(peer);
+  ASSERT_EQ(write(Descriptor(ends[1]).get(), "413", 3), 3);
+  ASSERT_TRUE(RunUntil([&] { return peer.ended.has_value(); }));
+  EXPECT_EQ(peer.heard, "413");
+  EXPECT_NE(peer.ended, "");
+}
+
+TEST_F(ServiceConnectionTest, ACallThatHangsEndsOnceItsServiceDropsItWhenAsked) {
+  // A close would end this body, were it not the host that asked for it.
+  replies_ = {{kPacked}};
+  EXPECT_EQ(Call({.cancel_at = Now() + 200ms}), "DEADLINE_EXCEEDED");
 }
 
 }  // namespace

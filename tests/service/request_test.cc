@@ -1,9 +1,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "tariff/service/json_field.h"
-#include "tariff/service/service_request.h"
+#include "tariff/service/service_ranker.h"
 
 namespace tariff::service {
 namespace {
@@ -34,15 +35,61 @@ TEST(ServiceRequest, ReplacesTheCallersOwnDepthHoweverItIsSpelled) {
   EXPECT_EQ(Sent({.url = kUrl, .depth_query = "depth"},
                  "GET /a?depth=9&q=%26&d%65pth=9&DEPTH&depths=1 HTTP/1.1\r\nCookie: a\r\n\r\n"),
             "GET /a?q=%26&depths=1&depth=400 HTTP/1.1\r\nHost: 127.0.0.1:8000\r\nCookie: a\r\n"
-            "Connection: close\r\nX-Tariff-Timeout-Ms: 120\r\n\r\n");
+            "X-Tariff-Timeout-Ms: 120\r\n\r\n");
   EXPECT_EQ(Sent({.url = kUrl, .depth_header = "X-Depth", .depth_values = {"100=low", "400=high"}},
                  "POST /a?b HTTP/1.1\r\nx-depth: 9\r\nX_Depth: 9\r\nX-Tariff-Timeout-Ms: 9999\r\n\r\nbody"),
-            "POST /a?b HTTP/1.1\r\nHost: 127.0.0.1:8000\r\nX-Depth: high\r\nConnection: "
-            "close\r\nX-Tariff-Timeout-Ms: 120\r\n"
+            "POST /a?b HTTP/1.1\r\nHost: 127.0.0.1:8000\r\nX-Depth: high\r\n"
+            "X-Tariff-Timeout-Ms: 120\r\n"
             "Content-Length: 4\r\n\r\nbody");
   EXPECT_THAT(
       Sent({.url = kUrl, .depth_field = "a.b", .depth_values = {"400=high"}}, "POST / HTTP/1.1\r\n\r\n{}"),
       EndsWith("Content-Length: 18\r\n\r\n{\"a\":{\"b\":\"high\"}}"));
+}
+
+TEST(ServiceRequest, NoFrameworkFindsTheCallersDepthInAQueryACookieOrAForm) {
+  const ServiceOptions options{.url = kUrl, .depth_query = "top_k"};
+  for (const char* own : {"top_k[]=9", "top_k%5B0%5D=9", "[top_k]=9", "+top_k=9", "top.k=9", "top+k=9",
+                          "top[k=9", "top_k%00x=9"}) {
+    EXPECT_THAT(Sent(options, absl::StrCat("GET /?", own, "&a[top_k]=1 HTTP/1.1\r\n\r\n")),
+                StartsWith("GET /?a[top_k]=1&top_k=400 "))
+        << own;
+  }
+  EXPECT_THAT(
+      Sent(options, "GET /?q=a;b;top_k=9 HTTP/1.1\r\nCookie: a=1; top_k=9; b=2\r\n\r\n"),
+      testing::AllOf(StartsWith("GET /?q=a;b%3Btop_k=9&top_k=400 "), HasSubstr("Cookie: a=1; b=2\r\n")));
+  EXPECT_THAT(Sent(options, "GET /?" + std::string(1000, '&') + " HTTP/1.1\r\n\r\n"), HasSubstr("over 999"));
+
+  const auto post = [&](const char* type, const char* body) {
+    return Sent(options, absl::StrCat("POST / HTTP/1.1\r\nContent-Type: ", type, "\r\n\r\n", body));
+  };
+  const char* form = "application/x-www-form-urlencoded; charset=UTF-8";
+  EXPECT_THAT(post(form, "q=a+b&top_k=9&&r"), EndsWith("Content-Length: 8\r\n\r\nq=a+b&&r"));
+  EXPECT_THAT(post(form, R"({"q": "a&b;c"})"), EndsWith(R"({"q": "a&b;c"})"));
+  EXPECT_THAT(post(form, R"({"q": "a&top_k=9"})"), HasSubstr("leave it out"));
+  EXPECT_THAT(post("text/plain", "q&top_k=9"), EndsWith("q&top_k=9"));
+  const char* parts = "multipart/form-data; boundary=x";
+  EXPECT_THAT(post(parts, "--x\r\nContent-Disposition: form-data; name=\"top_k\"\r\n\r\n9\r\n--x--"),
+              HasSubstr("leave it out"));
+  EXPECT_THAT(post(parts, "--x\r\nContent-Disposition: form-data; name=f; filename=top_k\r\n\r\n9\r\n--x--"),
+              EndsWith("--x--"));
+  EXPECT_THAT(Sent({.url = kUrl, .depth_field = "size"}, "POST /?size=9&q=a HTTP/1.1\r\n\r\n{}"),
+              StartsWith("POST /?q=a "));
+}
+
+TEST(ServiceRanking, ADeeperCallsRedirectReplacesNoAnswer) {
+  const Service service = Service::From({.url = kUrl, .depth_query = "depth"}).value();
+  v1::RankRequest request;
+  request.set_payload("GET / HTTP/1.1\r\n\r\n");
+  const auto deepens = [&](int first, int second) {
+    ServiceRanking ranking(ServiceRequest::Make(service, request).value(), 0);
+    EXPECT_TRUE(ranking.Take(100, first, "").ok());
+    return ranking.Take(400, second, "").ok();
+  };
+  EXPECT_FALSE(deepens(200, 302));
+  EXPECT_FALSE(deepens(304, 307));
+  EXPECT_FALSE(deepens(302, 400));
+  EXPECT_TRUE(deepens(200, 304));
+  EXPECT_TRUE(deepens(302, 302));
 }
 
 TEST(ServiceRequest, NoPayloadChoosesTheAddressOrAddsAHeaderOrARequest) {
@@ -54,13 +101,18 @@ TEST(ServiceRequest, NoPayloadChoosesTheAddressOrAddsAHeaderOrARequest) {
         "GET / HTTP/1.1\r\nHost : other.test\r\n\r\n", "{}", ""}) {
     EXPECT_THAT(Sent(options, payload), StartsWith("INVALID_ARGUMENT")) << payload;
   }
-  for (const std::string framing : {"Content-Length: 0", "Transfer-Encoding: chunked"}) {
-    EXPECT_EQ(Sent(options, "POST / HTTP/1.1\r\nHost: other.test\r\nUpgrade: h2c\r\n" + framing +
-                                "\r\n\r\nGET /b HTTP/1.1\r\n\r\n"),
-              "POST /?depth=400 HTTP/1.1\r\nHost: 127.0.0.1:8000\r\nConnection: "
-              "close\r\nX-Tariff-Timeout-Ms: 120\r\n"
-              "Content-Length: 19\r\n\r\nGET /b HTTP/1.1\r\n\r\n");
+  const std::string post = "POST / HTTP/1.1\r\nHost: other.test\r\nUpgrade: h2c\r\n";
+  const std::string second = "GET /b HTTP/1.1\r\n\r\n";
+  const std::string chunked = "Transfer-Encoding: chunked\r\n\r\n";
+  for (const std::string& rest :
+       {"Content-Length: 0\r\n\r\n" + second, chunked + "13\r\n" + second + "\r\n0\r\n\r\n"}) {
+    EXPECT_EQ(Sent(options, post + rest),
+              "POST /?depth=400 HTTP/1.1\r\nHost: 127.0.0.1:8000\r\nX-Tariff-Timeout-Ms: 120\r\n"
+              "Content-Length: 19\r\n\r\n" +
+                  second);
   }
+  for (const std::string& chunks : {second, "0\r\n\r\n" + second, std::string("2\r\nhi\r\n")})
+    EXPECT_THAT(Sent(options, absl::StrCat(post, chunked, chunks)), StartsWith("INVALID_ARGUMENT")) << chunks;
   EXPECT_THAT(Sent(options, "GET / HTTP/1.1\r\n\r\n", "00-ab\r\nAdmin: 1"), Not(HasSubstr("Admin")));
   EXPECT_THAT(Sent(options, "GET / HTTP/1.1\r\n\r\n", "00-ab"), HasSubstr("\r\ntraceparent: 00-ab\r\n"));
 }
@@ -88,6 +140,13 @@ TEST(JsonField, IsSetAndEveryOtherByteStays) {
   EXPECT_EQ(Set(R"({"a":null})", {"a", "b", "c"}), R"({"a":{"b":{"c":400}}})");
   const std::string deep = std::string(100'000, '[') + std::string(100'000, ']');
   EXPECT_EQ(Set("{\"a\":" + deep + "}", {"depth"}), "{\"a\":" + deep + ",\"depth\":400}");
+}
+
+TEST(JsonField, SkipsValuesThatNoDoubleOrUtf8Holds) {
+  const std::string values = R"({"a":"\\\"\ud83d","\uDC00":[1e999,-)" + std::string(400, '9') + "],";
+  EXPECT_EQ(Set(values + R"("depth":1E+999})", {"depth"}), values + R"("depth":400})");
+  EXPECT_THAT(Sent({.url = kUrl, .depth_field = "a"}, "POST / HTTP/1.1\r\nContent-Encoding: gzip\r\n\r\nx"),
+              HasSubstr("must not be compressed"));
 }
 
 TEST(JsonField, RefusesABodyWithNoPlaceForIt) {

@@ -71,6 +71,10 @@ class Gateway final : public RouterRole {
     return drain_at_ != kNever && kept_up_at_ >= drain_at_ + kDrainNotice && calls_.size() == 0 &&
            reports_.empty();
   }
+  Duration LongestRequestOf(std::string_view product) const override {
+    const Pipeline* pipeline = snapshot() ? snapshot()->pipelines().Named(product).get() : nullptr;
+    return pipeline != nullptr ? pipeline->deadline() : LongestRequest();
+  }
   void CountRefusals(v1::Refusal::Reason reason, uint32_t count) override {
     tally_.OnRefusals(reason, count);
   }

@@ -133,6 +133,8 @@ class Role {
   virtual bool Drained() const = 0;
   // How long a request that it has taken may stay open.
   virtual Duration LongestRequest() const { return Duration::zero(); }
+  // The same of one product's.
+  virtual Duration LongestRequestOf(std::string_view /*product*/) const { return LongestRequest(); }
 
   virtual void Collect(MetricSink& sink) const = 0;
 };

@@ -7,16 +7,19 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
+#include "absl/time/time.h"
 #include "tariff/economy/catalog.h"
 #include "tariff/economy/stable_hash.h"
 #include "tariff/economy/utf8.h"
 #include "tariff/mesh/candidates.h"
 #include "tariff/mesh/cause.h"
 #include "tariff/net/request_parts.h"
+#include "tariff/net/strict_json.h"
 
 namespace tariff {
 namespace {
@@ -63,6 +66,15 @@ absl::Status ReadHeader(const HttpHead::Field& field, v1::RankRequest& request, 
   return absl::OkStatus();
 }
 
+// Without any scheme and host, which name this gateway and choose nothing.
+std::string_view PathAndQuery(std::string_view target) {
+  const size_t slashes = target.find("://");
+  if (slashes == target.npos ||
+      !(IsNamed(target.substr(0, slashes), "http") || IsNamed(target.substr(0, slashes), "https")))
+    return target;
+  return target.substr(std::min(target.find_first_of("/?#", slashes + 3), target.size()));
+}
+
 // A parsed request cannot tell a value of 0 from none.
 bool HasValueField(const std::string& request) {
   using protobuf::internal::WireFormatLite;
@@ -73,6 +85,19 @@ bool HasValueField(const std::string& request) {
     if (WireFormatLite::GetTagFieldNumber(tag) == v1::RankRequest::kValueFieldNumber) return true;
   }
   return false;
+}
+
+// The first text or number that follows this key, which is given in its quotes.
+std::string_view ScalarAfter(std::string_view json, std::string_view key) {
+  constexpr size_t kLongest = 256;
+  for (size_t at = json.find(key); at != json.npos; at = json.find(key, at + 1)) {
+    std::string_view rest = json.substr(at + key.size(), kLongest);
+    const size_t start = rest.find_first_not_of(": \t\r\n\"");
+    if (start == rest.npos || rest.substr(0, start).find(':') == rest.npos || rest[start] == '{') continue;
+    rest.remove_prefix(start);
+    return rest.substr(0, rest.find_first_of(",} \t\r\n\""));
+  }
+  return {};
 }
 
 // Names come from a policy and from hosts, and may hold any letter.
@@ -87,28 +112,36 @@ bool IsTariffHeader(std::string_view name) {
   return IsNamed(name.substr(0, kOwnHeaders.size()), kOwnHeaders);
 }
 
-absl::Status CheckTarget(const HttpHead& head) {
+absl::Status CheckTarget(std::string_view method, std::string_view target) {
   // A fragment would hide a parameter that follows it.
-  if (head.target.starts_with('/') && head.target.find('#') == head.target.npos && head.method != "CONNECT")
+  if (target.starts_with('/') && target.find('#') == target.npos && method != "CONNECT")
     return absl::OkStatus();
   return absl::InvalidArgumentError("the request's target must be a path, with no host and no fragment");
 }
 
 absl::StatusOr<HttpRoute> RouteOf(const HttpHead& head) {
-  if (absl::Status sound = CheckTarget(head); !sound.ok()) return sound;
-  if (!head.target.starts_with(kOwnPaths)) return HttpRoute::kService;
-  const std::string_view path = head.target.substr(0, head.target.find('?'));
+  const std::string_view target = PathAndQuery(head.target);
+  const bool rootless = target != head.target && !target.starts_with('/') && target.find('#') == target.npos;
+  if (absl::Status sound = CheckTarget(head.method, rootless ? "/" : target); !sound.ok()) return sound;
+  if (head.hosts > 1 || (head.hosts == 0 && !head.http10))
+    return absl::InvalidArgumentError("the request must have one Host header");
+  if (!target.starts_with(kOwnPaths)) return HttpRoute::kService;
+  const std::string_view path = target.substr(0, target.find('?'));
   if (path == "/tariff/v1/rank" && head.method == "POST") return HttpRoute::kRank;
   if (path == "/tariff/health" && (head.method == "GET" || head.method == "HEAD")) return HttpRoute::kHealth;
   return absl::NotFoundError("under /tariff/ there are only POST /tariff/v1/rank and GET /tariff/health");
 }
 
 void PackRequestHead(const HttpHead& head, std::string& payload) {
-  payload.append(head.method).append(" ").append(head.target).append(" HTTP/1.1\r\n");
+  const std::string_view target = PathAndQuery(head.target);
+  payload.append(head.method)
+      .append(target.starts_with('/') ? " " : " /")
+      .append(target)
+      .append(" HTTP/1.1\r\n");
   for (const HttpHead::Field& field : head.fields) {
     if (!IsTariffHeader(field.name)) AppendField(field.name, field.value, payload);
   }
-  payload.append("\r\n");
+  payload.append(head.http10 ? "Via: 1.0 tariff\r\n\r\n" : "Via: 1.1 tariff\r\n\r\n");
 }
 
 absl::StatusOr<bool> ReadTariffHeaders(const HttpHead& head, v1::RankRequest& request) {
@@ -129,6 +162,8 @@ absl::StatusOr<bool> ReadJsonRequest(std::string_view json, v1::RankRequest& req
   const auto malformed = [](const std::string& why) {
     return absl::InvalidArgumentError("the body is not a RankRequest in JSON: " + AsCause(why));
   };
+  if (const absl::Status shape = CheckProtoJson(json, *v1::RankRequest::descriptor()); !shape.ok())
+    return malformed(std::string(shape.message()));
   std::string bytes;
   const auto converted = protobuf::util::JsonToBinaryString(types, "type/tariff.v1.RankRequest",
                                                             {json.data(), json.size()}, &bytes);
@@ -137,6 +172,14 @@ absl::StatusOr<bool> ReadJsonRequest(std::string_view json, v1::RankRequest& req
   if (HasTooManyParts(bytes)) return malformed("it has far more names or outcomes than a sound one can");
   if (!ParseAroundCandidates(bytes, request)) return malformed("its text is not UTF-8");
   return HasValueField(bytes);
+}
+
+void SkimJsonRequest(std::string_view json, v1::RankRequest& request) {
+  request.mutable_product()->assign(ScalarAfter(json, R"("product")"));
+  for (const std::string_view key : {R"("time_left_us")", R"("timeLeftUs")"}) {
+    if (int64_t micros = 0; absl::SimpleAtoi(Absl(ScalarAfter(json, key)), &micros) && micros > 0)
+      request.set_time_left_us(micros);
+  }
 }
 
 std::string JsonOf(const v1::RankResponse& response) {
@@ -158,6 +201,13 @@ void AppendTariffHeaders(const v1::RankResponse& response, std::string& out) {
   AppendName("X-Tariff-Host", answer.host(), out);
   absl::StrAppend(&out, "X-Tariff-Version: ", answer.version(), "\r\n");
   if (!answer.receipt().empty()) AppendField("X-Tariff-Receipt", absl::Base64Escape(answer.receipt()), out);
+}
+
+void DateField::Append(std::string& out) {
+  if (const time_t second = time(nullptr); std::exchange(second_, second) != second)
+    field_ =
+        absl::FormatTime("Date: %a, %d %b %Y %H:%M:%S GMT\r\n", absl::FromTimeT(second), absl::UTCTimeZone());
+  out.append(field_);
 }
 
 void MeanValues::Add(const std::string& product, double value) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <ctime>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -23,7 +24,7 @@ enum class HttpRoute {
 };
 
 // A gateway or host is no forward proxy, so the target must be a path.
-absl::Status CheckTarget(const HttpHead& head);
+absl::Status CheckTarget(std::string_view method, std::string_view target);
 // NotFound for an unknown path or method under /tariff/.
 absl::StatusOr<HttpRoute> RouteOf(const HttpHead& head);
 
@@ -33,11 +34,23 @@ void PackRequestHead(const HttpHead& head, std::string& payload);
 // Both add to `request`, and say whether they stated its value.
 absl::StatusOr<bool> ReadTariffHeaders(const HttpHead& head, v1::RankRequest& request);
 absl::StatusOr<bool> ReadJsonRequest(std::string_view json, v1::RankRequest& request);
+// Sets the product and the time left, as a quick search of the text suggests them.
+void SkimJsonRequest(std::string_view json, v1::RankRequest& request);
 
 std::string JsonOf(const v1::RankResponse& response);
 // The headers that tell of an answer or a refusal.
 void AppendTariffHeaders(const v1::RankResponse& response, std::string& out);
 bool IsTariffHeader(std::string_view name);
+
+// The Date header, which is written anew only once a second.
+class DateField {
+ public:
+  void Append(std::string& out);
+
+ private:
+  time_t second_ = 0;
+  std::string field_;
+};
 
 // What a request that states no value counts as: the mean of those that were lately stated for its product,
 // or 1 while there are none.

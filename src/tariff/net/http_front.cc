@@ -11,9 +11,11 @@ namespace {
 
 // A head, and the pipelined input behind it.
 constexpr size_t kConnectionBytes = 2 * kMaxHttpHeadBytes;
+// Until then a load balancer can see the health check fail, and loses nothing meanwhile.
+constexpr Duration kListenNotice = FromMillis(400);
 // A busy connection learns of a drain from a response, without a race. The rest are closed before the role
 // begins to refuse.
-constexpr Duration kIdleNotice = FromMillis(250);
+constexpr Duration kIdleNotice = FromMillis(450);
 
 size_t HalfOf(const HttpFrontOptions& options) { return (options.memory_mb << 20) / 2; }
 
@@ -31,7 +33,8 @@ HttpFront::HttpFront(Switchboard& board, HttpFrontOptions options)
       options_(std::move(options)),
       memory_(HalfOf(options_), options_.held),
       context_(new HttpLinkContext{board, options_.transfer_timeout, options_.idle_timeout,
-                                   [this](HttpLink* ended) { links_.erase(ended); }}),
+                                   [this](HttpLink* ended) { links_.erase(ended); },
+                                   Conversions(board.loop(), options_.json_threads)}),
       listener_(std::make_unique<Listener>(board.loop(), StreamsOf(options_),
                                            std::bind_front(&HttpFront::Accept, this))) {}
 
@@ -59,6 +62,7 @@ absl::StatusOr<std::unique_ptr<HttpFront>> HttpFront::Open(Switchboard& board, c
 void HttpFront::Accept(std::unique_ptr<Stream> stream) {
   const auto link = std::make_shared<HttpLink>(*context_, std::move(stream), memory_.NewShare());
   links_.emplace(link.get(), link);
+  if (draining_) link->SendAway();
   link->Start();
 }
 
@@ -74,8 +78,10 @@ void HttpFront::SendAway() {
 }
 
 void HttpFront::Drain() {
-  listener_.reset();
+  draining_ = true;
   SendAway();
+  // A further thread takes the sockets that are dealt to it for as long as they come.
+  if (listener_ && !listener_->address().empty()) stop_listening_.Set(Now() + kListenNotice);
   close_idle_.Set(Now() + kIdleNotice);
 }
 

@@ -23,6 +23,8 @@ struct HttpFrontOptions {
   LocalUsers local_users{};
   // Half is for connections, and half for bodies on their way in or out.
   size_t memory_mb = 0;
+  // For each front, to convert long JSON.
+  int json_threads = 1;
   // For a request to arrive from its first byte on, and for a response to be read.
   Duration transfer_timeout = std::chrono::seconds(10);
   // Longer than nginx keeps an idle connection, so that it is the one to close.
@@ -41,12 +43,12 @@ class HttpFront {
   ~HttpFront();
 
   const HttpFrontOptions& options() const { return options_; }
-  // Null once it drains.
+  // Null from soon after it begins to drain.
   Listener* listener() { return listener_.get(); }
 
   // Tells clients, with their next responses, to make a new connection.
   void SendAway();
-  // Stops listening, sends clients away, and closes the connections that stay idle.
+  // Sends clients away. After a notice it stops listening, and closes the connections that stay idle.
   void Drain();
   // For when the role owes no response. Refuses the requests that are still arriving, and says whether all
   // that was written has arrived.
@@ -66,6 +68,8 @@ class HttpFront {
   const std::unique_ptr<HttpLinkContext> context_;
   absl::flat_hash_map<HttpLink*, std::shared_ptr<HttpLink>> links_;
   std::unique_ptr<Listener> listener_;
+  bool draining_ = false;
+  Timer stop_listening_{board_.loop(), [this](Time /*now*/) { listener_.reset(); }};
   Timer close_idle_{board_.loop(), [this](Time now) { CloseIdle(now); }};
 };
 

@@ -10,8 +10,11 @@ namespace tariff {
 namespace {
 
 constexpr size_t kMaxBacklogBytes = 32 << 10;
-// JSON takes some 30 ns a byte, so longer texts would hold up the thread's other requests.
+constexpr size_t kMaxBacklogPieces = 64;
+// JSON takes some 50 ns a byte, so longer texts would hold up the thread's other requests.
 constexpr size_t kLongJsonBytes = 8 << 10;
+// For a gateway that has no policy yet.
+constexpr Duration kUsualTime = std::chrono::seconds(1);
 // A response up to this size fits in the socket, and needs no memory of its own.
 constexpr size_t kSmallResponseBytes = 16 << 10;
 constexpr std::string_view kStartOfAnyResponse = "HTTP/1.1 ";
@@ -77,9 +80,17 @@ void HttpLink::Read(Time now, std::string_view bytes, Time arrived) {
     if (!fault.ok()) return Reject(absl::IsNotFound(fault) ? 404 : HttpStatusOf(fault), fault.message());
     if (!in_head) OnRequest(now, arrived);
   }
-  if (bytes.empty() || overflowed_ || (state_ != State::kAwaited && state_ != State::kWritten)) return;
-  overflowed_ = backlog_.size() + bytes.size() > kMaxBacklogBytes;
-  if (!overflowed_) backlog_.append(bytes);
+  if (!bytes.empty() && !overflowed_ && (state_ == State::kAwaited || state_ == State::kWritten))
+    Keep(bytes, arrived);
+}
+
+void HttpLink::Keep(std::string_view bytes, Time arrived) {
+  size_t size = bytes.size();
+  for (const Piece& piece : backlog_) size += piece.bytes.size();
+  overflowed_ = size > kMaxBacklogBytes;
+  if (overflowed_) return;
+  if (backlog_.size() < kMaxBacklogPieces) backlog_.push_back({arrived, ""});
+  backlog_.back().bytes.append(bytes);
 }
 
 // A caller that has left looks like one that has only closed its sending side, until it is sent something. So
@@ -137,37 +148,84 @@ void HttpLink::OnRequest(Time now, Time arrived) {
     request_->set_receipt(true);
     return Forward(now, arrived, false);
   }
+  ConvertRequest(now, arrived);
+}
+
+void HttpLink::ConvertRequest(Time now, Time arrived) {
   struct Conversion {
     std::string json;
     std::unique_ptr<v1::RankRequest> request;
     absl::StatusOr<bool> valued{};
   };
   const auto own = std::make_shared<Conversion>(Conversion{std::exchange(body_, {}), std::move(request_)});
-  RunThen(
-      own->json.size() > kLongJsonBytes, [own] { own->valued = ReadJsonRequest(own->json, *own->request); },
-      [this, own, arrived] {
-        request_ = std::move(own->request);
-        request_->clear_provisional();
-        request_->clear_ping();
-        request_->clear_sent_us();
-        Forward(board_.loop().Tick(), arrived, own->valued);
-      });
-}
-
-void HttpLink::RunThen(bool is_long, Loop::Task work, Loop::Task then) {
-  if (!is_long) {
+  const auto work = [own] { own->valued = ReadJsonRequest(own->json, *own->request); };
+  const auto then = [this, own, arrived] {
+    request_ = std::move(own->request);
+    request_->clear_provisional();
+    request_->clear_ping();
+    request_->clear_sent_us();
+    Forward(board_.loop().Tick(), arrived, own->valued);
+  };
+  const size_t bytes = own->json.size();
+  if (bytes <= kLongJsonBytes) {
     work();
     return then();
   }
-  board_.loop().RunAside(std::move(work), [link = weak_from_this(), then = std::move(then)] {
-    if (const auto self = link.lock(); self && self->state_ != State::kEnded) then();
+  v1::RankRequest skimmed;
+  SkimJsonRequest(own->json, skimmed);
+  const Duration time = TimeOf(skimmed);
+  // Half of its time is left for the fleet. Only a request that waits for no other may take more.
+  const Duration wait = context_.conversions.Wait();
+  const Time ends = now + wait + context_.conversions.Forecast(Conversions::Kind::kRequest, bytes);
+  if (wait > Duration::zero() && ends > arrived + time / 2) return RefuseUnseen(v1::Refusal::OVERLOADED);
+  Convert(Conversions::Kind::kRequest, bytes, arrived + time * 7 / 8, work, then);
+}
+
+void HttpLink::ConvertAnswer(const v1::RankResponse& response, size_t bytes) {
+  const auto own = std::make_shared<std::pair<v1::RankResponse, std::string>>(response, "");
+  own->first.clear_received();
+  const auto work = [own] { own->second = JsonOf(own->first); };
+  const auto then = [this, own] {
+    context_.head = "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n";
+    AppendTariffHeaders(own->first, context_.head);
+    Write(200, own->second);
+  };
+  if (bytes > kLongJsonBytes) return Convert(Conversions::Kind::kAnswer, bytes, since_ + time_, work, then);
+  work();
+  then();
+}
+
+Duration HttpLink::TimeOf(v1::RankRequest& stated) const {
+  // Forward reports what is wrong with them.
+  ReadTariffHeaders(reader_.head(), stated).IgnoreError();
+  const Duration known = board_.attached() ? board_.role().LongestRequestOf(stated.product()) : Duration{};
+  const Duration longest = known > Duration::zero() ? known : kUsualTime;
+  return stated.time_left_us() > 0 ? std::min(Duration(stated.time_left_us()), longest) : longest;
+}
+
+void HttpLink::Convert(Conversions::Kind kind, size_t bytes, Time until, Loop::Task work, Loop::Task then) {
+  conversion_due_.Set(until);
+  conversion_ = context_.conversions.Add(kind, bytes, std::move(work), [this, then = std::move(then)] {
+    const auto self = shared_from_this();
+    conversion_due_.Cancel();
+    conversion_.reset();
+    then();
   });
+  converts_answer_ = kind == Conversions::Kind::kAnswer;
+}
+
+void HttpLink::OnConversionOverdue() {
+  // An answer that is nearly ready is worth more than a refusal.
+  if (converts_answer_ && conversion_->begun()) return;
+  conversion_.reset();
+  RefuseUnseen(v1::Refusal::OVERLOADED);
 }
 
 void HttpLink::Forward(Time now, Time arrived, const absl::StatusOr<bool>& valued) {
   const absl::StatusOr<bool> by_header = valued.ok() ? ReadTariffHeaders(reader_.head(), *request_) : valued;
   if (!by_header.ok()) return Reject(400, by_header.status().message());
   product_ = request_->product();
+  if (route_ == HttpRoute::kRank) time_ = TimeOf(*request_);
   stated_value_ = *valued || *by_header ? std::optional(request_->value()) : std::nullopt;
   if (!stated_value_) request_->set_value(context_.values.Of(product_));
   if (!board_.attached()) return RefuseUnseen(v1::Refusal::DRAINING);
@@ -199,16 +257,7 @@ void HttpLink::Send(const wire::Message& message) {
   if (response.has_answer() && stated_value_) context_.values.Add(product_, *stated_value_);
   const size_t bytes = response.answer().payload().size() + sizeof(uint64_t) * response.answer().items_size();
   if (bytes > kSmallResponseBytes && !Reserve(bytes)) return RefuseUnseen(v1::Refusal::TOO_MANY_REQUESTS);
-  if (route_ == HttpRoute::kService) return PassOn(response);
-  const auto own = std::make_shared<std::pair<v1::RankResponse, std::string>>(response, "");
-  own->first.clear_received();
-  RunThen(
-      bytes > kLongJsonBytes, [own] { own->second = JsonOf(own->first); },
-      [this, own] {
-        context_.head = "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n";
-        AppendTariffHeaders(own->first, context_.head);
-        Write(200, own->second);
-      });
+  route_ == HttpRoute::kService ? PassOn(response) : ConvertAnswer(response, bytes);
 }
 
 // With its stock settings, nginx goes on choosing a gateway that only refuses, but not one that hangs up. It
@@ -236,7 +285,7 @@ void HttpLink::PassOn(const v1::RankResponse& response) {
   }
   AppendTariffHeaders(response, out);
   AppendLengthLeftOut(head, reader_.head().method == "HEAD", out);
-  Write(head.status, *body);
+  Write(head.status, *body, head.Find("date").has_value());
 }
 
 void HttpLink::RespondInJson(int status, const v1::RankResponse& response) {
@@ -268,13 +317,14 @@ void HttpLink::Reject(int status, absl::string_view why) {
   RespondInJson(status, response);
 }
 
-void HttpLink::Write(int status, std::string_view body) {
+void HttpLink::Write(int status, std::string_view body, bool dated) {
   const HttpHead& request = reader_.head();
   // Where a request was not read to its end, the next one cannot be found.
   const bool unread = state_ != State::kAwaited;
   const bool closes = unread || last_ || overflowed_ || !request.keep_alive;
-  const bool bodiless = request.method == "HEAD" || status == 204 || status == 304;
+  const bool bodiless = reader_.is_head_request() || status == 204 || status == 304;
   std::string& out = context_.head;
+  if (!dated) context_.date.Append(out);
   if (!bodiless) absl::StrAppend(&out, "Content-Length: ", body.size(), "\r\n");
   if (closes || request.http10) AppendField("Connection", closes ? "close" : "keep-alive", out);
   stream_->Write(std::string_view(out.append("\r\n")).substr(std::exchange(sent_ahead_, 0)));
@@ -296,7 +346,7 @@ void HttpLink::Resume(Time now) {
     memory_.reset();
     reader_.Reset();
     Enter(State::kHead, now);
-    if (!backlog_.empty()) Read(now, std::exchange(backlog_, {}), now);
+    for (const Piece& piece : std::exchange(backlog_, {})) Read(now, piece.bytes, piece.arrived);
     if (input_ended_ && (state_ == State::kHead || state_ == State::kBody)) stream_->Finish();
   }
 }
@@ -326,6 +376,8 @@ void HttpLink::End(Time now) {
   if (std::exchange(state_, State::kEnded) == State::kEnded) return;
   const auto self = shared_from_this();
   timer_.Cancel();
+  conversion_due_.Cancel();
+  conversion_.reset();
   stream_.reset();
   if (const LinkId id = std::exchange(id_, {}); id != LinkId{}) {
     board_.Forget(id);

@@ -4,7 +4,9 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "tariff/net/conversions.h"
 #include "tariff/net/http_api.h"
 #include "tariff/net/request_memory.h"
 #include "tariff/net/stream.h"
@@ -22,7 +24,9 @@ struct HttpLinkContext {
   Duration idle_timeout;
   // The link has ended, and may be dropped.
   std::function<void(HttpLink*)> on_end;
+  Conversions conversions;
   MeanValues values{};
+  DateField date{};
   HttpReader answers{HttpReader::Kind::kResponses};
   // For the head of the response that is being written.
   std::string head{};
@@ -70,13 +74,19 @@ class HttpLink final : public Link, public std::enable_shared_from_this<HttpLink
   void OnTimer(Time now);
   bool Arriving() const { return state_ == State::kBody || (state_ == State::kHead && reader_.begun()); }
 
+  void Keep(std::string_view bytes, Time arrived);
   // Reads requests from `bytes` while it may, and keeps the rest for later.
   void Read(Time now, std::string_view bytes, Time arrived);
   absl::Status OnHead();
   void OnRequest(Time now, Time arrived);
   void Forward(Time now, Time arrived, const absl::StatusOr<bool>& valued);
-  // Runs `work` on another thread if it is long, and then `then` unless the link has ended.
-  void RunThen(bool is_long, Loop::Task work, Loop::Task then);
+  void ConvertRequest(Time now, Time arrived);
+  void ConvertAnswer(const v1::RankResponse& response, size_t bytes);
+  // The time that the present request has, by its headers and what is `stated` so far.
+  Duration TimeOf(v1::RankRequest& stated) const;
+  // Queues `work`, and refuses the request if `then` has not run by `until`.
+  void Convert(Conversions::Kind kind, size_t bytes, Time until, Loop::Task work, Loop::Task then);
+  void OnConversionOverdue();
   bool Reserve(size_t bytes);
 
   bool IsForAnotherGateway(const v1::Refusal& refusal) const;
@@ -86,7 +96,7 @@ class HttpLink final : public Link, public std::enable_shared_from_this<HttpLink
   void RefuseUnseen(v1::Refusal::Reason reason);
   void Reject(int status, absl::string_view why);
   // The context's `head` has the first line and the end-to-end fields, and any length of a body left out.
-  void Write(int status, std::string_view body);
+  void Write(int status, std::string_view body, bool dated = false);
   void Linger(Time now);
   // Goes on to the next request, if the last response has all but left.
   void Resume(Time now);
@@ -105,7 +115,11 @@ class HttpLink final : public Link, public std::enable_shared_from_this<HttpLink
   Timer timer_;
   HttpReader reader_{HttpReader::Kind::kRequests};
   // Pipelined input, which waits for the response before it.
-  std::string backlog_;
+  struct Piece {
+    Time arrived;
+    std::string bytes;
+  };
+  std::vector<Piece> backlog_;
   // Some was dropped, so the connection must close. The client then sends again what has no response.
   bool overflowed_ = false;
   bool last_ = false;
@@ -121,6 +135,11 @@ class HttpLink final : public Link, public std::enable_shared_from_this<HttpLink
   std::optional<RequestMemory::Account> memory_;
   std::optional<double> stated_value_;
   std::string product_;
+  // For JSON: its time, from its arrival.
+  Duration time_{};
+  std::unique_ptr<Conversions::Ticket> conversion_;
+  bool converts_answer_ = false;
+  Timer conversion_due_{board_.loop(), [this](Time /*now*/) { OnConversionOverdue(); }};
 };
 
 }  // namespace tariff

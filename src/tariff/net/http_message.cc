@@ -84,6 +84,7 @@ class Parser final : public http::basic_parser<kIsRequest> {
     if (field == http::field::transfer_encoding && !IsNamed(View(value), "chunked"))
       fault_.Update(absl::UnimplementedError("the only Transfer-Encoding that is taken is chunked"));
     if (field == http::field::expect) head_.expects_continue = IsNamed(View(value), "100-continue");
+    if (field == http::field::host) ++head_.hosts;
     if (field == http::field::connection) options_.push_back(value);
     if (!IsHopByHop(field)) head_.fields.push_back({View(name), View(value)});
   }
@@ -96,7 +97,9 @@ class Parser final : public http::basic_parser<kIsRequest> {
         });
       }
     }
-    head_.keep_alive = this->keep_alive();
+    head_.chunked = this->chunked();
+    // RFC 9112, section 6.1: an earlier hop may have framed it otherwise.
+    head_.keep_alive = this->keep_alive() && !(head_.http10 && head_.chunked);
     if (const auto length = this->content_length()) head_.content_length = *length;
     head_.body_bytes = this->is_done() ? 0 : head_.content_length;
   }

@@ -41,6 +41,9 @@ struct HttpHead {
   std::optional<uint64_t> body_bytes;
   // As the message states it, even if it has no body.
   std::optional<uint64_t> content_length;
+  // How many Host fields it has.
+  int hosts = 0;
+  bool chunked = false;
   bool http10 = false;
   bool keep_alive = false;
   bool expects_continue = false;
@@ -83,6 +86,8 @@ class HttpReader {
 
   // From when it is complete until Reset.
   const HttpHead& head() const { return head_; }
+  // Also if its head is malformed.
+  bool is_head_request() const { return text_.starts_with("HEAD "); }
   bool begun() const { return !text_.empty(); }
 
  private:

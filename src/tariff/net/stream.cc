@@ -179,6 +179,9 @@ class TcpStream final : public Stream {
       const ssize_t size = recv(socket_->number(), buffer.data(), most, 0);
       if (size == static_cast<ssize_t>(most)) emptied_at_.reset();
       if (size < 0 && errno == EAGAIN) return;
+      // A write may have taken the error that a reset left.
+      if (size == 0 && options_.reads_after_failed_write && !failure_.empty())
+        return End(std::string(failure_));
       if (size <= 0) return size == 0 ? EndInput() : End(LastError());
       empty_at_ = std::max(empty_at_, marks_.OnRead(size));
       OnInput({buffer.data(), static_cast<size_t>(size)}, alive);
@@ -369,9 +372,20 @@ class TcpStream final : public Stream {
     Send();
     // The handler accounts for what waits behind a full socket, and may have nothing more to write.
     if (blocked_ && !was_blocked) FlushSoon();
-    if (!failure_.empty()) return End(std::string(failure_));
+    if (!failure_.empty()) return Fail(alive);
     if (Unsent() > kMaxUnsentBytes) return End("the peer has stopped reading");
     if (finishing_ && Unsent() == 0) End("");
+  }
+
+  [[gnu::noinline]] void Fail(const std::weak_ptr<bool>& alive) {
+    std::array<char, kRecordBytes> buffer;
+    while (options_.reads_after_failed_write) {
+      const ssize_t size = recv(socket_->number(), buffer.data(), buffer.size(), 0);
+      if (size <= 0) break;
+      OnInput({buffer.data(), static_cast<size_t>(size)}, alive);
+      if (alive.expired()) return;
+    }
+    End(std::string(failure_));
   }
 
   [[gnu::noinline]] void Seal() {

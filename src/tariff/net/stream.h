@@ -29,6 +29,8 @@ struct StreamOptions {
   bool replaceable = false;
   // The other end's certificate is not asked for or checked, so it counts as a client.
   bool any_peer = false;
+  // The other end may answer before it has read all, and close. What it sent is then delivered before OnEnd.
+  bool reads_after_failed_write = false;
 };
 
 // A TCP connection, with mutual TLS or on loopback. Dropping it sends what the socket will take at once,

@@ -1,9 +1,13 @@
 #include "tariff/service/json_field.h"
 
+#include <algorithm>
+#include <cmath>
 #include <iterator>
 #include <nlohmann/json.hpp>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
+#include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 
@@ -11,6 +15,28 @@ namespace tariff::service {
 namespace {
 
 using Json = nlohmann::json;
+
+// The parser rejects half of a surrogate pair, and a number beyond a double, though both are JSON. It only
+// has to skip them, so it reads a copy in which others of the same length stand for them.
+std::string WithTameValues(std::string_view json) {
+  std::string tame(json);
+  bool in_text = false;
+  for (size_t at = 0; at < tame.size(); ++at) {
+    if (tame[at] == '"') {
+      in_text = !in_text;
+    } else if (in_text && tame[at] == '\\') {
+      if (++at + 1 < tame.size() && tame[at] == 'u' && absl::ascii_tolower(tame[at + 1]) == 'd')
+        tame[at + 1] = 'a';
+    } else if (!in_text && absl::ascii_isdigit(tame[at])) {
+      const size_t size = std::min(tame.find_first_not_of("0123456789.eE+-", at), tame.size()) - at;
+      double number = 0;
+      if (absl::SimpleAtod({&tame[at], size}, &number) && std::isinf(number))
+        tame.replace(at, size, "0." + std::string(size - 2, '0'));
+      at += size - 1;
+    }
+  }
+  return tame;
+}
 
 // The parser tells its listener no positions, so this shows how far it has read.
 struct Cursor {
@@ -37,7 +63,8 @@ class Cutter final : public nlohmann::json_sax<Json> {
 
   absl::StatusOr<std::vector<std::string>> Cut() {
     size_t size = json_.size();
-    if (!Json::sax_parse(Cursor{json_.data(), &read_}, Cursor{json_.data(), &size}, this)) return fault_;
+    const std::string tame = WithTameValues(json_);
+    if (!Json::sax_parse(Cursor{tame.data(), &read_}, Cursor{tame.data(), &size}, this)) return fault_;
     CopyUpTo(json_.size());
     return std::move(pieces_);
   }
@@ -159,6 +186,16 @@ class Cutter final : public nlohmann::json_sax<Json> {
 absl::StatusOr<std::vector<std::string>> CutAroundField(std::string_view json,
                                                         std::span<const std::string> path) {
   return Cutter(json, path).Cut();
+}
+
+bool IsCutShort(std::string_view json) try {
+  const auto keep_nothing = [](int /*depth*/, Json::parse_event_t /*event*/, Json& /*value*/) {
+    return false;
+  };
+  const Json nothing = Json::parse(WithTameValues(json), keep_nothing);
+  return false;
+} catch (const Json::parse_error& error) {
+  return error.byte > json.size();
 }
 
 }  // namespace tariff::service

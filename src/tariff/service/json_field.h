@@ -18,4 +18,7 @@ namespace tariff::service {
 absl::StatusOr<std::vector<std::string>> CutAroundField(std::string_view json,
                                                         std::span<const std::string> path);
 
+// Whether a text is sound JSON as far as it goes, but ends too soon.
+bool IsCutShort(std::string_view json);
+
 }  // namespace tariff::service

@@ -14,6 +14,9 @@ namespace tariff::service {
 // Makes HTTP calls to one address, one at a time, each on a new connection. Nothing in HTTP/1 ties a response
 // to its request, so on a kept connection whatever a service sent late for one caller would pass for the next
 // one's response (journal/http-service-host.md).
+//
+// A body that ends with the connection looks the same when its service dies. So it counts as whole only once
+// the service has shown, on a second connection, that it lives.
 class ServiceConnection final : Stream::Handler {
  public:
   static constexpr size_t kMaxResponseBytes = 15 << 20;
@@ -21,11 +24,17 @@ class ServiceConnection final : Stream::Handler {
   struct Response {
     int status = 0;
     std::string packed;
+    // Empty for a Unix socket.
+    std::optional<Endpoint> from;
   };
   struct Request {
+    // If empty, any that the address stands for.
+    std::optional<Endpoint> to;
     // If empty, the call only makes a connection, and its status is 200.
     std::string bytes;
     bool is_head = false;
+    // The host then closes its sending side, which asks the service to drop the call and close.
+    Time cancel_at = kNever;
     // The call is abandoned then.
     Time until = kNever;
   };
@@ -38,6 +47,8 @@ class ServiceConnection final : Stream::Handler {
 
   // `done` runs once, later. No call is under way.
   void Call(Request request);
+  // Ends any call, without `done`.
+  void Cancel();
 
  private:
   void OnReady(Time now, const Credential& peer) override;
@@ -48,13 +59,13 @@ class ServiceConnection final : Stream::Handler {
   void OnConnected(absl::StatusOr<Descriptor> socket);
   // Whether the response is complete.
   absl::StatusOr<bool> Read(std::string_view& bytes);
+  void AskToDrop();
+  void OnBodyEndedByClose(Time now);
   void Finish(Time now, const absl::Status& status);
 
   Loop& loop_;
   const std::string address_;
   const Done done_;
-  // Where the last call went. A name is looked up again only once that fails.
-  std::optional<Endpoint> reached_;
   // The rest is of the call that is under way.
   Request request_;
   std::optional<Connector> connector_;
@@ -63,6 +74,10 @@ class ServiceConnection final : Stream::Handler {
   int socket_ = -1;
   HttpReader reader_{HttpReader::Kind::kResponses};
   Response response_;
+  // The connection is the second, which only shows that the service lives.
+  bool witnessing_ = false;
+  bool cancelled_ = false;
+  Timer cancel_{loop_, [this](Time /*now*/) { AskToDrop(); }};
   Timer timeout_{loop_, [this](Time now) { Finish(now, absl::DeadlineExceededError("no response")); }};
 };
 

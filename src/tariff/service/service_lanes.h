@@ -4,8 +4,7 @@
 #include <vector>
 
 #include "tariff/node/host/real_lanes.h"
-#include "tariff/service/service.h"
-#include "tariff/service/service_connection.h"
+#include "tariff/service/replica.h"
 
 namespace tariff::service {
 
@@ -13,8 +12,8 @@ namespace tariff::service {
 // a ServiceRanker.
 //
 // A service goes on with a call that nobody awaits. So a lane stays busy, and is charged, until the response
-// has come, and the service never has more calls than there are lanes. Only after `longest_call` is one
-// given up.
+// has come, and the service never has more calls than there are lanes. A service is asked to drop a call that
+// is long overdue. Only after `longest_call` is one given up.
 class ServiceLanes final : public RealLanes {
  public:
   // A call that has outrun its limit by `patience` counts as lost, whatever comes of it.
@@ -23,25 +22,18 @@ class ServiceLanes final : public RealLanes {
 
   bool interruptible() const override { return false; }
   bool knows_places() const override { return false; }
-  bool connected() const override { return connected_; }
+  bool connected() const override { return replica_.ready(); }
   void Run(Time now, int lane, Call call) override;
   void Interrupt(Time /*now*/, int /*lane*/) override {}
 
  private:
   class Lane;
 
-  // Asks whether the service is there, and again until it is. That takes no allowance.
-  void Probe(Time now);
-  void OnProbed(Time now, const absl::StatusOr<ServiceConnection::Response>& response);
-
   const Service& service_;
   const Duration patience_;
   const Duration longest_call_;
+  Replica replica_;
   std::vector<std::unique_ptr<Lane>> lanes_;
-  // While this is false, a probe is under way or due.
-  bool connected_ = false;
-  ServiceConnection probes_;
-  Timer next_probe_;
 };
 
 }  // namespace tariff::service

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/economy/inventory.h"
 
 namespace tariff::service {
 
@@ -14,9 +15,12 @@ absl::StatusOr<int> ServiceRanking::Take(int items, int status, std::string pack
   const auto words = [&] { return absl::StrCat("the service answered ", status); };
   if (status == 429 || status == 503) return absl::ResourceExhaustedError(words());
   if (status >= 500) return absl::InternalError(words());
-  // It has served this request at another depth, so only the depth can be at fault.
-  if (status >= 400 && !responses_.empty()) return absl::InvalidArgumentError(words());
+  // A 304 says that the caller has this depth's answer already.
+  const bool serves = status < 300 || status == 304;
+  // It has done better for this request at another depth, so only the depth can be at fault.
+  if (status >= 400 ? !responses_.empty() : served_ && !serves) return absl::InvalidArgumentError(words());
   rejected_ = status >= 400;
+  served_ = serves;
   responses_.emplace_back(items, std::move(packed));
   return rejected_ ? 0 : items;
 }
@@ -25,6 +29,13 @@ Ranked ServiceRanking::Conclude(const Depth& depth) {
   const auto* found =
       std::ranges::find(responses_, depth.stages.front().items, &std::pair<int, std::string>::first);
   return {.payload = found != responses_.end() ? found->second : "", .rejected = rejected_};
+}
+
+std::vector<std::string> ServiceRanker::Scorers() const {
+  std::vector<std::string> scorers;
+  for (const auto& [items, value] : service_.values) scorers.push_back(Inventory::Size(items));
+  if (!scorers.empty()) scorers.emplace_back("*");
+  return scorers;
 }
 
 absl::StatusOr<std::unique_ptr<Ranking>> ServiceRanker::Begin(const v1::RankRequest& request,

@@ -36,6 +36,8 @@ class ServiceRanking final : public Ranking {
   // By items.
   absl::InlinedVector<std::pair<int, std::string>, 2> responses_;
   bool rejected_ = false;
+  // The last response was no redirect and no error.
+  bool served_ = false;
 };
 
 // Stands for an HTTP service, as every scorer of the host's product.
@@ -44,7 +46,7 @@ class ServiceRanker final : public Ranker {
   // `service` outlives the ranker and its rankings.
   explicit ServiceRanker(const Service& service) : service_(service) {}
 
-  std::vector<std::string> Scorers() const override { return {}; }
+  std::vector<std::string> Scorers() const override;
   absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
                                                  const Catalog& catalog) override;
 

@@ -3,82 +3,101 @@
 #include <algorithm>
 
 #include "absl/strings/ascii.h"
-#include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
-#include "absl/strings/str_split.h"
 #include "tariff/net/http_api.h"
+#include "tariff/service/callers_depth.h"
 #include "tariff/service/json_field.h"
 
 namespace tariff::service {
 namespace {
 
-// Frameworks differ in which names they take for the same: many ignore case, and CGI's turn '-' into '_'.
-bool MayBeTakenFor(std::string_view name, std::string_view wanted) {
-  const auto fold = [](char letter) { return letter == '_' ? '-' : absl::ascii_tolower(letter); };
-  return std::ranges::equal(name, wanted, {}, fold, fold);
+// PHP and Express drop the parameters after so many, and the depth comes last.
+constexpr ptrdiff_t kMostParameters = 1000;
+
+// With --depth-query, the target ends in `name=`.
+absl::StatusOr<std::string> TargetUpToValue(const Service& service, std::string_view target) {
+  const std::string& name = service.names.front();
+  const size_t mark = target.find('?');
+  const std::string path(target.substr(0, mark));
+  const std::string query = mark == target.npos ? "" : FormWithout(target.substr(mark + 1), name);
+  if (service.place != Service::Place::kQuery) {
+    // Rails and Elasticsearch let a parameter override the body's field of that name.
+    const bool overrides = service.place == Service::Place::kField && service.names.size() == 1;
+    return overrides && mark != target.npos ? absl::StrCat(path, "?", query) : std::string(target);
+  }
+  if (std::ranges::count(query, '&') + 1 >= kMostParameters)
+    return absl::InvalidArgumentError(
+        absl::StrCat("the query has over ", kMostParameters - 1, " parameters"));
+  return absl::StrCat(path, "?", query, query.empty() || query.ends_with('&') ? "" : "&", name, "=");
 }
 
-std::string PercentDecoded(absl::string_view text) {
-  std::string decoded;
-  for (size_t at = 0; at < text.size(); ++at) {
-    const bool escape = text[at] == '%' && at + 2 < text.size() && absl::ascii_isxdigit(text[at + 1]) &&
-                        absl::ascii_isxdigit(text[at + 2]);
-    decoded += escape ? absl::HexStringToBytes(text.substr(at + 1, 2))[0] : text[at];
-    at += escape ? 2 : 0;
+void AppendCallersFields(const Service& service, const HttpHead& head, std::string& out) {
+  const std::string& name = service.names.front();
+  for (const HttpHead::Field& field : head.fields) {
+    if (IsTariffHeader(field.name)) continue;
+    if (service.place == Service::Place::kHeader && MayBeTakenFor(field.name, name)) continue;
+    // PHP's $_REQUEST may prefer a cookie to a parameter.
+    const bool cookies = service.place == Service::Place::kQuery && IsNamed(field.name, "cookie");
+    cookies ? AppendField(field.name, CookiesWithout(field.value, name), out)
+            : AppendField(field.name, field.value, out);
   }
-  return decoded;
 }
 
-// The target ends in `name=`, and has that parameter nowhere else.
-void AppendTargetUpToValue(absl::string_view target, const std::string& name, std::string& out) {
-  const std::pair<absl::string_view, absl::string_view> parts =
-      absl::StrSplit(target, absl::MaxSplits('?', 1));
-  absl::StrAppend(&out, parts.first, "?");
-  for (const absl::string_view parameter : absl::StrSplit(parts.second, '&', absl::SkipEmpty())) {
-    if (!MayBeTakenFor(PercentDecoded(parameter.substr(0, parameter.find('='))), name))
-      absl::StrAppend(&out, parameter, "&");
+// The value goes between each two pieces.
+absl::StatusOr<std::vector<std::string>> CutBody(const Service& service, const HttpHead& head,
+                                                 std::string_view body) {
+  if (service.place == Service::Place::kField) {
+    const std::string where = "the depth goes in the JSON field " + absl::StrJoin(service.names, ".");
+    if (body.empty()) return absl::InvalidArgumentError("the request has no body, and " + where);
+    if (!IsNamed(head.Find("content-encoding").value_or("identity"), "identity"))
+      return absl::InvalidArgumentError("the body must not be compressed, since " + where);
+    return CutAroundField(body, service.names);
   }
-  absl::StrAppend(&out, name, "=");
+  absl::StatusOr<std::string> whole = service.place == Service::Place::kQuery
+                                          ? BodyWithout(head, body, service.names.front())
+                                          : std::string(body);
+  if (!whole.ok()) return whole.status();
+  std::vector<std::string> pieces;
+  pieces.push_back(*std::move(whole));
+  return pieces;
+}
+
+// A gateway packs no chunks, but a caller's own payload may have them.
+absl::StatusOr<std::string_view> UnpackRequest(HttpReader& reader, std::string_view payload,
+                                               std::string& joined) {
+  const absl::StatusOr<std::string_view> body = reader.Unpack(payload);
+  if (!body.ok() || !reader.head().chunked) return body;
+  std::string_view chunks = *body;
+  const absl::StatusOr<bool> whole = reader.ReadBody(chunks, joined, payload.size());
+  if (!whole.ok()) return whole.status();
+  if (!*whole || !chunks.empty()) return absl::InvalidArgumentError("it does not end with its last chunk");
+  return joined;
 }
 
 }  // namespace
 
 absl::StatusOr<ServiceRequest> ServiceRequest::Make(const Service& service, const v1::RankRequest& request) {
   HttpReader reader(HttpReader::Kind::kRequests);
-  const absl::StatusOr<std::string_view> body = reader.Unpack(request.payload());
+  std::string joined;
+  const absl::StatusOr<std::string_view> body = UnpackRequest(reader, request.payload(), joined);
   if (!body.ok()) {
     return absl::InvalidArgumentError(
         absl::StrCat("the host stands for an HTTP service, so the payload must be an HTTP request: ",
                      body.status().message()));
   }
   const HttpHead& head = reader.head();
-  if (absl::Status sound = CheckTarget(head); !sound.ok()) return sound;
+  if (absl::Status sound = CheckTarget(head.method, head.target); !sound.ok()) return sound;
+  const absl::StatusOr<std::string> target = TargetUpToValue(service, head.target);
+  if (!target.ok()) return target.status();
   ServiceRequest made(service);
-  made.start_.append(head.method).append(" ");
-  if (service.place == Service::Place::kQuery) {
-    AppendTargetUpToValue({head.target.data(), head.target.size()}, service.names.front(), made.start_);
-  } else {
-    made.start_.append(head.target);
-  }
+  made.start_.append(head.method).append(" ").append(*target);
   AppendField("Host", service.authority, made.fields_);
-  for (const HttpHead::Field& field : head.fields) {
-    const bool depth =
-        service.place == Service::Place::kHeader && MayBeTakenFor(field.name, service.names.front());
-    if (!depth && !IsTariffHeader(field.name)) AppendField(field.name, field.value, made.fields_);
-  }
+  AppendCallersFields(service, head, made.fields_);
   const std::string& trace = request.traceparent();
   if (!trace.empty() && !head.Find("traceparent") && std::ranges::all_of(trace, absl::ascii_isgraph))
     AppendField("traceparent", trace, made.fields_);
-  if (service.place != Service::Place::kField) {
-    made.body_.emplace_back(*body);
-    return made;
-  }
-  if (body->empty()) {
-    return absl::InvalidArgumentError(absl::StrCat(
-        "the request has no body, and the depth goes in the JSON field ", absl::StrJoin(service.names, ".")));
-  }
-  absl::StatusOr<std::vector<std::string>> pieces = CutAroundField(*body, service.names);
+  absl::StatusOr<std::vector<std::string>> pieces = CutBody(service, head, *body);
   if (!pieces.ok()) return pieces.status();
   made.body_ = *std::move(pieces);
   return made;
@@ -93,8 +112,8 @@ std::string ServiceRequest::Write(std::string_view value, Duration time_left) co
   out.append(start_).append(service_->place == Service::Place::kQuery ? value : "").append(" HTTP/1.1\r\n");
   out.append(fields_);
   if (service_->place == Service::Place::kHeader) AppendField(service_->names.front(), value, out);
-  absl::StrAppend(&out, "Connection: close\r\nX-Tariff-Timeout-Ms: ",
-                  std::max<int64_t>(time_left / FromMillis(1), 1), "\r\n");
+  // With `Connection: close`, some servers would leave the body's end unmarked.
+  absl::StrAppend(&out, "X-Tariff-Timeout-Ms: ", std::max<int64_t>(time_left / FromMillis(1), 1), "\r\n");
   if (body_bytes > 0 || !(is_head() || start_.starts_with("GET ")))
     absl::StrAppend(&out, "Content-Length: ", body_bytes, "\r\n");
   out.append("\r\n");

@@ -8,6 +8,7 @@
 #include "tariff/gateway/process.h"
 #include "tariff/net/http_front.h"
 #include "tariff/net/log.h"
+#include "tariff/node/cores.h"
 #include "tariff/node/exit_code.h"
 #include "tariff/node/flags.h"
 #include "tariff/node/machine.h"
@@ -15,6 +16,8 @@
 
 namespace tariff {
 namespace {
+
+constexpr int kMostJsonThreads = 4;
 
 // Whether callers on other machines would find this one at the address that it listens on.
 bool NamesOneMachine(const std::string& address) { return !IsLoopback(address) && !IsWildcard(address); }
@@ -105,7 +108,8 @@ absl::StatusOr<std::unique_ptr<HttpFront>> OpenHttp(Node& node, const GatewayOpt
                                {.tls = tls ? node.tls() : nullptr,
                                 .networks = options.plain_networks,
                                 .local_users = node.local_users(),
-                                .memory_mb = options.memory_mb});
+                                .memory_mb = options.memory_mb,
+                                .json_threads = std::clamp(AllowedCores() / 2, 1, kMostJsonThreads)});
   if (front.ok()) {
     spdlog::info("serving HTTP on {}, {}", (*front)->listener()->address(),
                  tls ? "with mutual TLS; --plain-networks would allow plain HTTP" : "in plaintext");

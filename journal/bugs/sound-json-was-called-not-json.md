@@ -1,0 +1,11 @@
+# With `--depth-field`, sound JSON was called not JSON
+
+**Found by** an independent, model-run check of Tariff in front of an HTTP service.
+
+**How it showed.** Text that was cut inside an emoji, `1e999` and an integer of 400 digits each got a 400.
+
+**Cause.** The parser judged values that it only had to skip.
+
+**Fix.** It reads a copy in which such values are replaced by others of the same length. A compressed body is still refused, now with its true cause.
+
+**Tests.** `JsonField.SkipsValues*`.

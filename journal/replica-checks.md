@@ -1,0 +1,27 @@
+# Checking a replica before a call
+
+## The problem
+
+A host learned where its service was, and that it was ready, once, and doubted both only when a connection failed. But a replica can restart between two calls, or behind a master that keeps its socket, and a name can move while something else listens at the old address. Callers then got [a loading replica's answers](bugs/a-restarted-replica-served-while-it-loaded.md), or [another service's](bugs/a-host-kept-its-services-old-address.md).
+
+## The options
+
+These were weighed by reading, and only the last was built.
+
+| option | verdict |
+| --- | --- |
+| Probe after a broken call too. | It misses a restart that falls between calls. It is kept as a part. |
+| Probe every 100 ms. | A script starts in less, and then serves up to a period's calls while it loads. |
+| Hold an idle connection, and watch it close. | A server of one thread would serve nobody else, and others close idle connections by themselves. |
+| Ask for the health path on each call's own connection. | It even names the right worker. But it doubles the service's requests, some health paths ask a database, and a server may close after one response without saying so. |
+| **Let both facts expire, and have a call wait for fresh ones.** | It costs nothing while the fleet is idle, and one probe serves all lanes. |
+
+A probe's success lasts ten times as long as the quickest probe took, and 5 ms at least. So probes take about a tenth of one worker's time at most. If that comes to 200 ms or more, the probe is slow enough to hurt a request, and is repeated ahead of need.
+
+A look-up lasts 100 ms. A call waits for the next for 20 ms at most, and not at all while the name server is slower than that. A look-up that fails changes nothing.
+
+## What it cannot see
+
+- A restart that is complete within one success's life.
+- A call that was already in a master's backlog when its worker died. The next call's probe finds the new worker out.
+- One loading worker among several behind one port, if the probe reaches another.

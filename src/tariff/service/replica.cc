@@ -1,0 +1,109 @@
+#include "tariff/service/replica.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "tariff/net/log.h"
+#include "tariff/net/names.h"
+
+namespace tariff::service {
+namespace {
+
+constexpr Duration kProbePeriod = FromMillis(100);
+constexpr Duration kLongestProbe = std::chrono::seconds(2);
+// A success lasts this many times as long as the quickest probe took, which bounds what probes cost.
+constexpr int kProbesOfTrust = 10;
+constexpr Duration kLeastTrust = FromMillis(5);
+// One that lasts this long took long, so it is renewed before any call has to wait for that.
+constexpr Duration kRenewedTrust = FromMillis(200);
+constexpr Duration kNameLasts = FromMillis(100);
+constexpr Duration kLongestWaitForName = FromMillis(20);
+
+}  // namespace
+
+Replica::Replica(Loop& loop, const Service& service)
+    : loop_(loop),
+      service_(service),
+      probes_(loop, service.address, std::bind_front(&Replica::OnProbed, this)) {
+  next_probe_.Set(Now());
+}
+
+void Replica::Confirm(Time now, Confirmed confirmed) {
+  waiting_.push_back(std::move(confirmed));
+  if (ready_ && named_ && now >= found_until_) LookUp(now);
+  Advance(now);
+}
+
+void Replica::Advance(Time now) {
+  if (waiting_.empty()) return;
+  if (!ready_) return refusal_.Set(now);
+  if (awaits_name_) return;
+  now < ready_until_ ? Tell(now, absl::OkStatus()) : Probe(now);
+}
+
+void Replica::Tell(Time now, const absl::Status& ready) {
+  for (const Confirmed& confirmed : std::exchange(waiting_, {})) confirmed(now, ready);
+}
+
+void Replica::OnFailedCall(Time now, const absl::Status& error) {
+  if (absl::IsInvalidArgument(error)) return;
+  ready_until_ = kLongAgo;
+  // Another of the name's addresses may do better.
+  if (absl::IsUnavailable(error) || absl::IsDeadlineExceeded(error)) endpoint_.reset();
+  if (absl::IsUnavailable(error) && std::exchange(ready_, false)) Probe(now);
+}
+
+void Replica::LookUp(Time now) {
+  found_until_ = kNever;
+  awaits_name_ = !std::exchange(names_are_slow_, false);
+  slow_name_.Set(now + kLongestWaitForName);
+  ResolveLater(loop_, service_.address, alive_, std::bind_front(&Replica::OnFound, this));
+}
+
+void Replica::OnFound(const Endpoints& found) {
+  const Time now = loop_.Tick();
+  slow_name_.Cancel();
+  awaits_name_ = false;
+  found_until_ = now + kNameLasts;
+  if (endpoint_ && HasMoved(found, *endpoint_)) {
+    endpoint_.reset();
+    ready_until_ = kLongAgo;
+    // It is of the former address.
+    probes_.Cancel();
+    if (std::exchange(probed_at_, std::nullopt)) Probe(now);
+  }
+  Advance(now);
+}
+
+void Replica::Probe(Time now) {
+  if (probed_at_) return;
+  probed_at_ = now;
+  next_probe_.Cancel();
+  const std::string& path = service_.health_path;
+  const std::string get = absl::StrCat("GET ", path, " HTTP/1.1\r\nHost: ", service_.authority, "\r\n\r\n");
+  probes_.Call({.to = endpoint_, .bytes = path.empty() ? "" : get, .until = now + kLongestProbe});
+}
+
+void Replica::OnProbed(Time now, const absl::StatusOr<ServiceConnection::Response>& response) {
+  const Duration took = now - std::exchange(probed_at_, std::nullopt).value_or(now);
+  if (response.ok() && response->status / 100 == 2) {
+    ready_ = true;
+    endpoint_ = response->from;
+    quickest_probe_ = std::min(quickest_probe_, took);
+    const Duration trust = std::max(kProbesOfTrust * quickest_probe_, kLeastTrust);
+    ready_until_ = service_.health_path.empty() ? kNever : now + trust;
+    if (ready_until_ != kNever && trust >= kRenewedTrust) next_probe_.Set(ready_until_ - 2 * quickest_probe_);
+    return Advance(now);
+  }
+  ready_until_ = kLongAgo;
+  if (std::exchange(endpoint_, std::nullopt) && absl::IsUnavailable(response.status())) return Probe(now);
+  ready_ = false;
+  const std::string why = response.ok() ? absl::StrCat(service_.health_path, " answered ", response->status)
+                                        : std::string(response.status().message());
+  WarnRarely(absl::StrCat("waiting for the service at ", service_.address, ": ", why));
+  next_probe_.Set(now + kProbePeriod);
+  Advance(now);
+}
+
+}  // namespace tariff::service

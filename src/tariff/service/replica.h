@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "tariff/service/service.h"
+#include "tariff/service/service_connection.h"
+
+namespace tariff::service {
+
+// Where the service is, and whether it is ready.
+//
+// Invariant: a call begins only just after the service's name stood for its address and its health path
+// succeeded. A restart or a move need not break any call, so both facts expire (journal/replica-checks.md).
+class Replica {
+ public:
+  using Confirmed = std::function<void(Time now, const absl::Status& ready)>;
+
+  // `service` outlives it.
+  Replica(Loop& loop, const Service& service);
+
+  // While this is false, the replica is probed again and again.
+  bool ready() const { return ready_; }
+  // Empty for a Unix socket.
+  const std::optional<Endpoint>& endpoint() const { return endpoint_; }
+
+  // Says whether a call may begin. A yes comes at once if the facts are fresh. A no always comes later, and
+  // is Unavailable.
+  void Confirm(Time now, Confirmed confirmed);
+  // For an error of ServiceConnection.
+  void OnFailedCall(Time now, const absl::Status& error);
+
+ private:
+  // Takes the next step for those who wait.
+  void Advance(Time now);
+  void LookUp(Time now);
+  void OnFound(const Endpoints& found);
+  void Probe(Time now);
+  void OnProbed(Time now, const absl::StatusOr<ServiceConnection::Response>& response);
+  void Tell(Time now, const absl::Status& ready);
+
+  Loop& loop_;
+  const Service& service_;
+  const bool named_ = NeedsLookUp(service_.address);
+  std::vector<Confirmed> waiting_;
+
+  std::optional<Endpoint> endpoint_;
+  // kNever while a look-up is under way.
+  Time found_until_ = kLongAgo;
+  // Calls wait for a look-up, unless the last one was too slow.
+  bool awaits_name_ = false;
+  bool names_are_slow_ = false;
+
+  bool ready_ = false;
+  Time ready_until_ = kLongAgo;
+  // Of the probe that is under way.
+  std::optional<Time> probed_at_;
+  Duration quickest_probe_ = Duration::max();
+  ServiceConnection probes_;
+
+  Timer next_probe_{loop_, [this](Time now) { Probe(now); }};
+  Timer refusal_{loop_, [this](Time now) {
+                   ready_ ? Advance(now) : Tell(now, absl::UnavailableError("the service is not ready"));
+                 }};
+  Timer slow_name_{loop_, [this](Time now) {
+                     names_are_slow_ = true;
+                     awaits_name_ = false;
+                     Advance(now);
+                   }};
+  const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+};
+
+}  // namespace tariff::service

@@ -51,9 +51,9 @@ class LongCalls : public SchedulerRig {
   std::vector<std::pair<Time, Duration>> runs_;
 };
 
-TEST_F(LongCalls, ABaselineRunsWheneverTheHardLimitAllowsIt) {
+TEST_F(LongCalls, ABaselineRunsWithinTheHardLimit) {
   for (const auto& [lanes, allowance, ms] :
-       {std::tuple(1, 1.0, 1200), {1, 1.0, 3000}, {1, 0.9, 850}, {2, 0.9, 2500}, {4, 0.3, 1500}}) {
+       {std::tuple(1, 1.0, 1200), {1, 1.0, 3000}, {1, 0.9, 850}, {2, 0.9, 2500}, {2, 0.6, 1500}}) {
     SCOPED_TRACE(absl::StrCat(lanes, " lanes at ", allowance, ", ", ms, " ms"));
     runs_.clear();
     StartWith(lanes, allowance, {ms});

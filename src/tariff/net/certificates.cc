@@ -102,13 +102,8 @@ absl::StatusOr<KeyPair> Issue(const Subject& subject, const KeyPair* issuer,
   bool ok = made.key && BN_rand(serial.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1;
   BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate));
   X509_set_version(certificate, X509_VERSION_3);
-  // From yesterday, for machines whose clocks are behind. A credential begins with its authority, since the
-  // clock of the machine that issues it may be ahead.
+  // From yesterday, for machines whose clocks are behind.
   X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);
-  if (const ASN1_TIME* start = X509_get0_notBefore(signer.certificate.get());
-      ASN1_TIME_compare(start, X509_get0_notBefore(certificate)) < 0) {
-    X509_set1_notBefore(certificate, start);
-  }
   X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr);
   // As plain strings, since a host's name may pass the 64 letters to which OpenSSL would hold it.
   for (const auto& [field, text] : {std::pair("O", "Tariff"), std::pair("OU", subject.kind.c_str()),

@@ -28,4 +28,4 @@ Through a proxy it also acted with the proxy's key. The `--http` pages showed th
 ## What is left
 
 A refused gRPC caller sees only a closed connection, as with a bad certificate, and the daemon's log names the user and the flags. To answer each call with `PERMISSION_DENIED` would let that user hold connections and memory.
-Pages do answer with a 403 and the reason. A host does not check who listens at its ranker's loopback address; use `unix:PATH` in a folder of your own on a shared machine.
+Pages do answer with a 403 and the reason.

@@ -22,7 +22,8 @@ class ScriptedServer {
  public:
   using Script = std::function<void(GrpcCall& call, std::string_view message)>;
 
-  explicit ScriptedServer(Script script) : script_(std::move(script)) {}
+  explicit ScriptedServer(Script script, std::string address = "127.0.0.1:0")
+      : script_(std::move(script)), wanted_(std::move(address)) {}
   ~ScriptedServer() { loop_.Stop(); }
 
   const std::string& address() const { return listener_->address(); }
@@ -34,6 +35,7 @@ class ScriptedServer {
   std::atomic<int> described = 0;
   std::atomic<const char*> scorer = "a";
   std::atomic<bool> listwise = false;
+  std::atomic<uint64_t> identity = 0;
   // It sends the next connection away without beginning any call.
   std::atomic<bool> stopping = false;
   // It does that by a GOAWAY that names no last stream, and then closes.
@@ -62,12 +64,14 @@ class ScriptedServer {
   };
 
   Script script_;
+  const std::string wanted_;
   Script describe_ = [this](GrpcCall& call, std::string_view /*message*/) {
     ++described;
     std::this_thread::sleep_for(milliseconds(describe_ms));
     v1::DescribeResponse description;
     description.add_scorers(scorer.load());
     if (listwise) description.add_listwise_scorers(scorer.load());
+    description.set_identity(identity);
     call.Write(description);
     call.Finish({health, ""});
   };
@@ -75,7 +79,7 @@ class ScriptedServer {
   std::vector<std::shared_ptr<GrpcConnection>> connections_;
   Dismissed dismissed_;
   std::unique_ptr<Listener> listener_ =
-      *Listener::Open(loop_, "127.0.0.1:0", {}, [this](std::unique_ptr<Stream> stream) {
+      *Listener::Open(loop_, wanted_, {}, [this](std::unique_ptr<Stream> stream) {
         if (stopping.exchange(false)) return (dismissed_.stream = std::move(stream))->Start(dismissed_);
         const auto route = [this](std::string_view method, const auto& /*peer*/) {
           return std::make_shared<Served>(method.ends_with("Describe") ? describe_ : script_);
@@ -90,7 +94,7 @@ class RemoteLanesTest : public testing::Test {
  protected:
   void Connect(ScriptedServer::Script script, Duration patience = std::chrono::seconds(60)) {
     server_.emplace(std::move(script));
-    lanes_.emplace(loop_, 1, server_->address(), ranker_, patience, 100'000);
+    lanes_.emplace(loop_, 2, server_->address(), ranker_, patience, 100'000);
     lanes_->ReportTo([this](int /*lane*/, const CallResult& result) {
       result_ = result;
       loop_.Stop();
@@ -98,21 +102,29 @@ class RemoteLanesTest : public testing::Test {
   }
 
   Duration stated_{};
+  Duration expected_{};
 
   // Makes one call, for an item of each of these requests.
   CallResult Score(const std::vector<uint64_t>& request_ids, size_t payload_bytes = 0) {
-    Call call{.limit = milliseconds(1), .stated = stated_};
+    Call call{.limit = milliseconds(1) + 2 * expected_, .stated = stated_};
     for (const uint64_t id : request_ids) {
       v1::RankRequest request;
       request.set_request_id(id);
       request.mutable_payload()->resize(payload_bytes);
-      rankings_.push_back(std::make_shared<RemoteRanking>(request, catalog_, ranker_, id));
+      rankings_.push_back(std::make_shared<RemoteRanking>(request, *product_, ranker_, id));
       rankings_.back()->Open(catalog_.depths()[0], 0);
-      call.batches.push_back({.ranking = rankings_.back(), .end = 1});
+      call.batches.push_back({.ranking = rankings_.back(), .end = 1, .expected = expected_});
     }
     lanes_->Run(Now(), 0, call);
     loop_.Run();
     return result_;
+  }
+
+  // One more call for the latest request.
+  BatchResult ScoreNextPiece(int lane = 0) {
+    lanes_->Run(Now(), lane, {.batches = {{.ranking = rankings_.back(), .begin = 1, .end = 2}}});
+    loop_.Run();
+    return result_[0];
   }
 
   bool BecomesConnected(bool wanted) {
@@ -146,6 +158,7 @@ class RemoteLanesTest : public testing::Test {
 
   const Catalog catalog_{
       Parse<wire::Policy>(R"(scorers { name: "a" } depths { stages { scorer: "a" items: 1 } })")};
+  const Catalog* product_ = &catalog_;
   v1::DescribeResponse ranker_ = Parse<v1::DescribeResponse>("answer_items: 1");
   Loop loop_;
   std::optional<ScriptedServer> server_;
@@ -419,6 +432,10 @@ TEST_F(RemoteLanesTest, ARankerThatComesBackWithAScorerMadeListwiseGetsNoRequest
     EXPECT_EQ(*scored, 1);
     server_->scorer = "new";
     EXPECT_TRUE(BecomesConnected(true));
+    EXPECT_TRUE(Score({kSound})[0].failed);
+    EXPECT_EQ(*scored, 1);
+    server_->listwise = false;
+    server_->scorer = "a";
     EXPECT_FALSE(Score({kSound})[0].failed);
   }
 }
@@ -431,6 +448,98 @@ TEST_F(StreamTest, NorDoesOneThatComesBackOnTheSameConnection) {
   server_->listwise = true;
   EXPECT_TRUE(Score({kSound})[0].failed);
   EXPECT_THAT(Answer(1), ElementsAre());
+}
+
+void RespondAs(uint64_t identity, GrpcCall& call) {
+  v1::ScoreResponse response;
+  response.add_ids(7);
+  response.add_scores(1);
+  response.set_identity(identity);
+  call.Write(response);
+  call.Finish();
+}
+
+TEST_F(RemoteLanesTest, ARequestTakesNoScoresFromARankerOfAnotherIdentity) {
+  Connect([this](GrpcCall& call, std::string_view /*message*/) { RespondAs(server_->identity, call); });
+  server_->identity = 1;
+  EXPECT_EQ(Score({1})[0].scored, 1);
+  EXPECT_EQ(ScoreNextPiece(1).scored, 1);
+  server_->identity = 2;
+  EXPECT_EQ(ScoreNextPiece().scored, 0);
+  EXPECT_TRUE(ScoreNextPiece().failed);
+  EXPECT_EQ(Score({2})[0].scored, 1);
+  EXPECT_EQ(ScoreNextPiece(1).scored, 1);
+}
+
+TEST_F(RemoteLanesTest, NorFromOneThatHasTakenOverTheAddressAndStatesNone) {
+  Connect([](GrpcCall& call, std::string_view /*message*/) { RespondAs(0, call); });
+  EXPECT_EQ(Score({1})[0].scored, 1);
+  const std::string address = server_->address();
+  server_.emplace([](GrpcCall& call, std::string_view /*message*/) { RespondAs(0, call); }, address);
+  EXPECT_TRUE(ScoreNextPiece(1).failed);
+  EXPECT_EQ(Score({2})[0].scored, 1);
+  EXPECT_EQ(ScoreNextPiece(1).scored, 1);
+}
+
+TEST_F(RemoteLanesTest, ANewConnectionToTheSameRankerCostsARequestNothing) {
+  Connect([this](GrpcCall& call, std::string_view /*message*/) {
+    server_->GoAway();
+    RespondAs(0, call);
+  });
+  EXPECT_EQ(Score({1})[0].scored, 1);
+  EXPECT_EQ(ScoreNextPiece().scored, 1);
+}
+
+TEST_F(RemoteLanesTest, APieceIsDroppedIfAProxyHasGivenItToAListwiseRanker) {
+  ranker_.add_scorers("a");
+  const auto away = std::make_shared<std::atomic<bool>>();
+  Connect([this, away](GrpcCall& call, std::string_view /*message*/) {
+    if (away->exchange(false)) server_->GoAway();
+    RespondAs(0, call);
+  });
+  // The host must have seen a quick description, and this machine may be busy.
+  for (int before = 0; before == 0 || server_->described == before; ScoreNextPiece()) {
+    *away = true;
+    Score({1});
+    Score({1});
+    before = server_->described;
+  }
+  EXPECT_EQ(Score({2})[0].scored, 1);
+  server_->listwise = true;
+  EXPECT_EQ(ScoreNextPiece().scored, 0);
+  EXPECT_TRUE(ScoreNextPiece().failed);
+}
+
+TEST_F(RemoteLanesTest, ACallThatAStoppingRankerCutsOffIsChargedAndNotSentAgain) {
+  const Catalog once(Parse<wire::Policy>(R"(scorers { name: "a" one_call: true no_second_calls: true }
+                                            depths { stages { scorer: "a" items: 1 } })"));
+  expected_ = milliseconds(30);
+  for (const auto& [streams, product] : {std::pair{false, &once}, {true, &once}, {true, &catalog_}}) {
+    ranker_.set_streams(streams);
+    product_ = product;
+    const auto calls = std::make_shared<std::atomic<int>>(0);
+    Connect([this, calls](GrpcCall& call, std::string_view /*message*/) {
+      ++*calls;
+      server_->GoAway();
+      call.Finish(absl::UnavailableError("its grace has ended"));
+    });
+    const BatchResult result = Score({1})[0];
+    EXPECT_EQ(*calls, 1);
+    EXPECT_EQ(result.scored, 0);
+    EXPECT_EQ(result.failed, product == &once);
+    EXPECT_GE(result.took, expected_);
+  }
+}
+
+TEST_F(RemoteLanesTest, ALongCallThatIsOnTimeIsNotCancelled) {
+  Connect(
+      [](GrpcCall& call, std::string_view /*message*/) {
+        std::this_thread::sleep_for(milliseconds(1200));
+        RespondAs(0, call);
+      },
+      milliseconds(100));
+  expected_ = std::chrono::seconds(10);
+  EXPECT_FALSE(Score({1})[0].failed);
 }
 
 TEST_F(StreamTest, ACallThatTheHostWasSlowToSendDoesNotFail) {

@@ -15,7 +15,7 @@ class RemoteRankingTest : public testing::Test {
     return ranking_.Take(stage, begin, end, false, Parse<v1::ScoreResponse>(response)).status();
   }
 
-  v1::ScoreRequest Ask(int stage, int begin, int end) const {
+  v1::ScoreRequest Ask(int stage, int begin, int end) {
     v1::ScoreRequest call;
     ranking_.Ask(stage, begin, end, call);
     return call;

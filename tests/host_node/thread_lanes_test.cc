@@ -1,5 +1,6 @@
 #include "tariff/node/host/thread_lanes.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
@@ -82,6 +83,23 @@ class ThreadLanesTest : public testing::Test {
   std::vector<BatchResult> results_;
   size_t awaited_ = 0;
 };
+
+using KnownBugOfHungCalls = ThreadLanesTest;
+
+// Nothing can stop a thread, and another in its place could spend beside it.
+TEST_F(KnownBugOfHungCalls, HoldTheirLanes) {
+  const auto mended = std::make_shared<std::latch>(1);
+  lanes_->Run(Now(), 0, MakeCall(1, milliseconds(1), [mended](int /*begin*/, int /*end*/) {
+                mended->wait();
+                return absl::OkStatus();
+              }));
+  Timer patience(loop_, [&](Time /*now*/) { loop_.Stop(); });
+  patience.Set(Now() + milliseconds(700));
+  loop_.Run();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results_.size(), 1), "results_.size()");
+  mended->count_down();
+  Await();
+}
 
 TEST_F(ThreadLanesTest, ScoresEachItemOnceInChunksThatGrow) {
   int next = 0;

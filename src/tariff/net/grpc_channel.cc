@@ -22,9 +22,9 @@ class GrpcChannel::Unary final : public GrpcCall {
 
   void OnGoAway() override { sent_away_ = true; }
 
-  // A stopping server may close its connection before the call has even left.
   void OnEnd(Time now, const absl::Status& status) override {
-    if (sent_away_ && absl::IsUnavailable(status)) return Complete(now, RefusedCall());
+    if (sent_away_ && absl::IsUnavailable(status) && status != RefusedCall())
+      return Complete(now, CutOffCall());
     Complete(now, status.ok() ? std::move(response_) : status);
   }
 
@@ -59,11 +59,14 @@ void GrpcChannel::Open(std::string_view method, const std::shared_ptr<GrpcCall>&
   if (!Usable()) {
     std::erase_if(connections_, [](const auto& connection) { return connection->idle(); });
     connections_.push_back(GrpcConnection::Dial(loop_, address_, options_));
+    retired_ = false;
   }
   connections_.back()->Call(method, deadline, call);
 }
 
-bool GrpcChannel::Usable() const { return !connections_.empty() && connections_.back()->Usable(); }
+bool GrpcChannel::Usable() const {
+  return !retired_ && !connections_.empty() && connections_.back()->Usable();
+}
 
 bool GrpcChannel::Broken() const { return !connections_.empty() && connections_.back()->Broken(); }
 

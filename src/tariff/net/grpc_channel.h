@@ -15,6 +15,10 @@ namespace tariff {
 class GrpcCall;
 class GrpcConnection;
 
+// How a call ends if its server said that it was stopping, and then did. Unlike a RefusedCall, it may have
+// run.
+inline absl::Status CutOffCall() { return absl::UnavailableError("the server stopped before it answered"); }
+
 // gRPC calls to one server. It connects when it is first used, and again after a failure.
 class GrpcChannel {
  public:
@@ -32,6 +36,8 @@ class GrpcChannel {
   bool Broken() const;
   // Whether it still takes calls.
   bool Usable() const;
+  // The next call gets a new connection.
+  void Retire() { retired_ = true; }
 
  private:
   class Unary;
@@ -40,6 +46,7 @@ class GrpcChannel {
   std::string address_;
   StreamOptions options_;
   std::vector<std::shared_ptr<GrpcConnection>> connections_;
+  bool retired_ = false;
   // Calls hold it weakly, to fall silent with the channel.
   std::shared_ptr<bool> alive_ = std::make_shared<bool>(true);
 };

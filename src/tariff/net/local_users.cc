@@ -6,16 +6,19 @@
 #include <linux/sock_diag.h>
 #include <netinet/tcp.h>
 #include <pwd.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
 #include <utility>
 
+#include "absl/hash/hash.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/net/endpoint.h"
 #include "tariff/net/errands.h"
+#include "tariff/net/listening.h"
 
 namespace tariff {
 namespace {
@@ -62,6 +65,51 @@ void Describe(const Endpoint& end, __be16& port, void* address) {
   end.address().is_v4() ? copy(end.address().to_v4().to_bytes()) : copy(end.address().to_v6().to_bytes());
 }
 
+// The socket at `near` that is connected to `far`, or else a listener there. Sets errno if there is none. See
+// sock_diag(7).
+std::optional<inet_diag_msg> FindSocket(const Endpoint& near, const Endpoint& far) {
+  struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } question{{.nlmsg_len = sizeof(question), .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST},
+             {.sdiag_family = static_cast<uint8_t>(near.protocol().family()), .sdiag_protocol = IPPROTO_TCP}};
+  inet_diag_sockid& id = question.body.id;
+  Describe(near, id.idiag_sport, id.idiag_src);
+  Describe(far, id.idiag_dport, id.idiag_dst);
+  // A socket that is bound to an interface is found only by that one. Any other is found by all.
+  id.idiag_if = kLoopbackInterface;
+  std::ranges::fill(id.idiag_cookie, INET_DIAG_NOCOOKIE);
+
+  struct {
+    nlmsghdr header;
+    union {
+      inet_diag_msg found;
+      nlmsgerr failure;
+    };
+  } reply{};
+  // The kernel answers within the send.
+  const Descriptor table(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_SOCK_DIAG));
+  if (!table || send(table.get(), &question, sizeof(question), 0) < 0 ||
+      recv(table.get(), &reply, sizeof(reply), 0) < 0)
+    return std::nullopt;
+  if (reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) {
+    errno = -reply.failure.error;
+    return std::nullopt;
+  }
+  return reply.found;
+}
+
+std::vector<Endpoint> LoopbackEnds(const std::string& address) {
+  const absl::StatusOr<HostPort> parsed = ParseAddress(address);
+  if (!parsed.ok()) return {};
+  if (IsIpAddress(parsed->host)) return {{asio::ip::make_address(parsed->host), parsed->port}};
+  return {{asio::ip::address_v4::loopback(), parsed->port}, {asio::ip::address_v6::loopback(), parsed->port}};
+}
+
+bool IsNamed(uid_t user, const LocalUsers& allowed) {
+  return user == 0 || user == geteuid() || std::ranges::count(allowed.users, user) > 0;
+}
+
 }  // namespace
 
 absl::StatusOr<LocalUsers> LocalUsers::Named(const std::vector<std::string>& users,
@@ -86,7 +134,6 @@ absl::StatusOr<LocalUsers> LocalUsers::Named(const std::vector<std::string>& use
   return allowed;
 }
 
-// See sock_diag(7).
 absl::StatusOr<uid_t> PeerUser(int socket) {
   const absl::Status gone = absl::NotFoundError("the connection has ended");
   Endpoint own;
@@ -94,47 +141,42 @@ absl::StatusOr<uid_t> PeerUser(int socket) {
   auto size = static_cast<socklen_t>(own.capacity());
   if (getsockname(socket, own.data(), &size) != 0 || getpeername(socket, peer.data(), &size) != 0)
     return gone;
-  struct {
-    nlmsghdr header;
-    inet_diag_req_v2 body;
-  } question{{.nlmsg_len = sizeof(question), .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST},
-             {.sdiag_family = static_cast<uint8_t>(own.protocol().family()), .sdiag_protocol = IPPROTO_TCP}};
-  inet_diag_sockid& id = question.body.id;
-  Describe(peer, id.idiag_sport, id.idiag_src);
-  Describe(own, id.idiag_dport, id.idiag_dst);
-  // A socket that is bound to an interface is found only by that one. Any other is found by all.
-  id.idiag_if = kLoopbackInterface;
-  std::ranges::fill(id.idiag_cookie, INET_DIAG_NOCOOKIE);
-
-  struct {
-    nlmsghdr header;
-    union {
-      inet_diag_msg found;
-      nlmsgerr failure;
-    };
-  } reply{};
-  const auto unknown = [] {
+  const std::optional<inet_diag_msg> found = FindSocket(peer, own);
+  if (!found)
     return absl::UnavailableError("the kernel does not say who is calling, so use TLS: " + LastError());
-  };
-  // The kernel answers within the send.
-  const Descriptor table(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_SOCK_DIAG));
-  if (!table || send(table.get(), &question, sizeof(question), 0) < 0 ||
-      recv(table.get(), &reply, sizeof(reply), 0) < 0)
-    return unknown();
-  if (reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) {
-    errno = -reply.failure.error;
-    return unknown();
+  // A closed socket has no inode, and reads as root's.
+  if (found->idiag_inode == 0 || found->idiag_state == TCP_LISTEN) return gone;
+  return found->idiag_uid;
+}
+
+Listening WhoListens(const std::string& address, const LocalUsers& trusted) {
+  if (const std::optional<std::string> path = SocketPath(address)) {
+    struct stat file {};
+    stat(path->c_str(), &file);
+    return {absl::HashOf(file.st_dev, file.st_ino, file.st_mtim.tv_sec, file.st_mtim.tv_nsec)};
   }
-  // A closed socket has no inode, and reads as root's. Once it is gone, the table gives any listener on its
-  // port.
-  if (reply.found.idiag_inode == 0 || reply.found.idiag_state == TCP_LISTEN) return gone;
-  return reply.found.idiag_uid;
+  Listening listening;
+  for (const Endpoint& end : LoopbackEnds(address)) {
+    const std::optional<inet_diag_msg> found = FindSocket(end, {end.address(), 0});
+    if (!found) continue;
+    listening.key = absl::HashOf(listening.key, found->idiag_inode);
+    const uid_t user = found->idiag_uid;
+    if (IsNamed(user, trusted) || (trusted.group && IsMember(user, *trusted.group))) continue;
+    listening.trusted = absl::PermissionDeniedError(
+        absl::StrCat("user ", user, " listens at ", address,
+                     "; to send it requests, start this host with --local-users or --local-group"));
+  }
+  if (listening.key == 0) {
+    listening.trusted = absl::UnavailableError(
+        absl::StrCat("the kernel shows nobody who listens at ", address, "; if someone does, use unix:PATH"));
+  }
+  return listening;
 }
 
 void LocalGate::Check(int socket, Verdict done) {
   const absl::StatusOr<uid_t> user = PeerUser(socket);
   if (!user.ok()) return done(user.status());
-  const bool named = *user == 0 || *user == geteuid() || std::ranges::count(allowed_.users, *user) > 0;
+  const bool named = IsNamed(*user, allowed_);
   if (named || !allowed_.group) return done(VerdictOn(*user, named));
   Membership& known = (*memberships_)[*user];
   if (Now() < known.found_at + kMembershipLasts) return done(VerdictOn(*user, known.is_member));

@@ -1,32 +1,38 @@
 #include "tariff/node/host/remote_lanes.h"
 
-#include <spdlog/spdlog.h>
-
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_format.h"
 #include "tariff/net/grpc_connection.h"
+#include "tariff/net/listening.h"
+#include "tariff/net/log.h"
 #include "tariff/node/host/remote_ranker.h"
 
 namespace tariff {
 namespace {
 
+constexpr const char* kDescribe = "/tariff.v1.Ranker/Describe";
 constexpr Duration kStall = std::chrono::milliseconds(5);
 constexpr Duration kLongestProbe = std::chrono::seconds(60);
 constexpr Duration kProbePeriod = std::chrono::milliseconds(50);
+// A ranker that never describes itself faster is not asked after its calls.
+constexpr Duration kQuickDescribe = std::chrono::milliseconds(20);
 
 RemoteRanking& RankingOf(const Slice& slice) { return static_cast<RemoteRanking&>(*slice.ranking); }
 
-std::set<std::string> NamedProducts(const v1::DescribeResponse& ranker) {
-  std::set<std::string> products;
-  for (const std::string& scorer : ranker.scorers()) {
-    if (const size_t slash = scorer.find('/'); slash != std::string::npos)
-      products.insert(scorer.substr(0, slash));
-  }
-  return products;
+bool WasSentAway(const absl::Status& status) { return status == RefusedCall() || status == CutOffCall(); }
+
+absl::Status AnotherRanker() { return absl::AbortedError("the ranker has changed during the request"); }
+
+// A response that only fails its request, or asks for the payload, need state no identity.
+bool AreAllOf(uint64_t identity, const v1::ScoreCallResponse& all) {
+  return std::ranges::all_of(all.responses(), [&](const v1::ScoreResponse& response) {
+    return response.identity() == identity || (response.identity() == 0 && response.ids().empty());
+  });
 }
 
 // Hands each response to its ranking.
-void Take(v1::ScoreCallResponse& response, const std::vector<bool>& omitted, CallOutcome& outcome) {
+void Take(v1::ScoreCallResponse& response, const std::vector<bool>& omitted, uint64_t source,
+          CallOutcome& outcome) {
   if (response.took_us() > 0) outcome.took = std::min(outcome.took, Duration(response.took_us()));
   if (response.responses_size() != std::ssize(omitted)) {
     return outcome.Fail(absl::InternalError(absl::StrFormat("a call of %d requests got %d responses",
@@ -38,7 +44,9 @@ void Take(v1::ScoreCallResponse& response, const std::vector<bool>& omitted, Cal
     slice.took = Duration(own.took_us());
     outcome.returned.push_back(own.ids_size());
     const absl::StatusOr<int> done =
-        RankingOf(slice).Take(slice.stage, slice.begin, slice.end, omitted[index], std::move(own));
+        RankingOf(slice).Accepts(source)
+            ? RankingOf(slice).Take(slice.stage, slice.begin, slice.end, omitted[index], std::move(own))
+            : AnotherRanker();
     slice.status = done.status();
     if (done.ok()) slice.end = slice.begin + *done;
   }
@@ -64,31 +72,87 @@ class RemoteLanes::Lane {
 
  private:
   // A new connection or stream may lead to another ranker, which could score any product's request with its
-  // own models, or score pieces of a list that its model needs whole.
-  void CheckRanker(Time now, bool excuses_a_stall) {
+  // own models, or score pieces of a list that its model needs whole. It may ask `again` once.
+  void CheckRanker(Time now, bool again) {
     checked_ = false;
+    const bool dials = !channel_.Usable();
+    if (dials) listener_ = WhoListens(owner_.address_, owner_.trusted_).key;
     const Time until = now + owner_.DescribeTimeout();
-    channel_.Call(
-        "/tariff.v1.Ranker/Describe", v1::DescribeRequest(), until,
-        [=, this](Time ended, const absl::StatusOr<std::string>& description) {
-          // As in OnTimeout, the host's own stall is excused once.
-          if (absl::IsDeadlineExceeded(description.status()) && excuses_a_stall && ended - until > kStall)
-            return CheckRanker(ended, false);
-          const absl::Status same =
-              description.ok() ? owner_.CheckDescription(*description) : description.status();
-          checked_ = same.ok();
-          was_available_ = was_available_ && checked_;
-          outcome_->started = ended;
-          deadline_ = kNever;
-          checked_ ? Send(ended) : End(ended, same);
-        });
+    channel_.Call(kDescribe, v1::DescribeRequest(), until,
+                  [=, this](Time ended, absl::StatusOr<std::string> description) {
+                    if (description.ok())
+                      owner_.quickest_describe_ = std::min(owner_.quickest_describe_, ended - now);
+                    if (description.ok() && dials) {
+                      // Only a socket that listened before and after is sure to be the one that has answered.
+                      const Listening listening = WhoListens(owner_.address_, owner_.trusted_);
+                      if (listening.key != listener_) {
+                        description = RefusedCall();
+                      } else if (!listening.trusted.ok()) {
+                        description = absl::UnavailableError(listening.trusted.message());
+                      }
+                    }
+                    if (dials && !description.ok()) channel_.Retire();
+                    // As in OnTimeout, the host's own stall is excused once.
+                    const bool stalled =
+                        absl::IsDeadlineExceeded(description.status()) && ended - until > kStall;
+                    if (again && (stalled || WasSentAway(description.status())))
+                      return CheckRanker(ended, false);
+                    OnDescribed(ended, description.ok() ? owner_.check_.Check(*description, listener_)
+                                                        : description.status());
+                  });
+  }
+
+  void OnDescribed(Time now, const absl::StatusOr<CheckedRanker>& found) {
+    checked_ = found.ok();
+    was_available_ = was_available_ && checked_;
+    outcome_->started = now;
+    deadline_ = kNever;
+    if (!checked_) return End(now, WasSentAway(found.status()) ? RefusedCall() : found.status());
+    ranker_ = *found;
+    owner_.source_ = ranker_.source;
+    Send(now);
+  }
+
+  // The ranker would take the name for another product's, or for whichever scorer it has.
+  bool LacksScorer() const {
+    if (!ranker_.scorers) return false;
+    return !Has(ranker_.scorers->Of(RankingOf(outcome_->slices.front()).catalog()),
+                call_.batches.front().scorer);
+  }
+
+  Duration Expected() const {
+    Duration all{};
+    for (const Batch& batch : call_.batches) all += batch.expected;
+    return all;
+  }
+
+  void DropStream() {
+    if (stream_) std::exchange(stream_, nullptr)->Drop();
+  }
+
+  // A lane never reports from inside Run.
+  void EndAt(Time when, absl::Status status) {
+    ending_ = std::move(status);
+    timeout_.Set(when);
   }
 
   void Send(Time now) {
+    // An old ranker may serve on beside its successor, and requests move between lanes.
+    if (ranker_.source != owner_.source_) {
+      DropStream();
+      channel_.Retire();
+    }
     if (!stream_ && !(checked_ && channel_.Usable())) return CheckRanker(now, true);
     // A cancelled item runs on in the ranker, unmetered.
-    deadline_ = now + std::max(std::min(call_.limit, kWindow), std::min(call_.stated, kLongestProbe)) +
-                owner_.patience_;
+    const Duration limit = std::min(call_.limit, std::max(kWindow, 2 * Expected()));
+    deadline_ = now + std::max(limit, std::min(call_.stated, kLongestProbe)) + owner_.patience_;
+    if (LacksScorer()) {
+      // The ranker may get it back behind a proxy.
+      DropStream();
+      checked_ = false;
+      return EndAt(now,
+                   absl::UnimplementedError("the ranker no longer lists this scorer; restart this host"));
+    }
     excused_ = false;
     // The ranker's lane idles until the call is there.
     loop_.FlushEarly();
@@ -97,7 +161,7 @@ class RemoteLanes::Lane {
     if (!owner_.streams_) {
       return channel_.Call("/tariff.v1.Ranker/Score", asked.requests(0), deadline_,
                            [this](Time ended, const absl::StatusOr<std::string>& bytes) {
-                             bytes.ok() ? OnResponse(ended, *bytes) : End(ended, bytes.status());
+                             bytes.ok() ? OnResponse(ended, *bytes) : OnFailure(ended, bytes.status());
                            });
     }
     if (!stream_) channel_.Open("/tariff.v1.Ranker/ScoreStream", stream_ = std::make_shared<Pipe>(*this));
@@ -134,7 +198,8 @@ class RemoteLanes::Lane {
       if (lane_ == nullptr) return;
       lane_->stream_.reset();
       if (!lane_->outcome_) return;
-      if (unwanted_ && absl::IsUnavailable(status)) return lane_->End(now, RefusedCall());
+      if (unwanted_ && absl::IsUnavailable(status) && status != RefusedCall())
+        return lane_->OnFailure(now, CutOffCall());
       lane_->End(now, status.ok() ? absl::InternalError("the ranker ended its stream") : status);
     }
 
@@ -166,7 +231,14 @@ class RemoteLanes::Lane {
     }
   }
 
+  // A call that was cut off may run on in the ranker, so it holds its lane for as long as it should take.
+  void OnFailure(Time now, const absl::Status& status) {
+    const Time done = std::min(outcome_->started + Expected(), deadline_);
+    status == CutOffCall() && done > now ? EndAt(done, status) : End(now, status);
+  }
+
   void OnTimeout(Time now) {
+    if (ending_) return End(now, *std::exchange(ending_, std::nullopt));
     // A host that stood still may not even have sent the call.
     if (now - deadline_ > kStall && !std::exchange(excused_, true))
       return timeout_.Set(now + owner_.patience_);
@@ -182,7 +254,33 @@ class RemoteLanes::Lane {
       return End(now, absl::InternalError("the response is not a " + expected->GetTypeName()));
     }
     if (!owner_.streams_) response.set_took_us(response.responses(0).took_us());
+    if (!AreAllOf(ranker_.identity, response)) {
+      DropStream();
+      checked_ = false;
+      return End(now, AnotherRanker());
+    }
+    const Slice& slice = outcome_->slices.front();
+    if (!owner_.streams_ && ranker_.identity == 0 && RankingOf(slice).InPieces(slice.stage) &&
+        channel_.Usable() && owner_.quickest_describe_ < kQuickDescribe)
+      return Confirm(now, std::move(response));
     End(now, absl::OkStatus(), &response);
+  }
+
+  // A proxy may give each unary call to another ranker. If that states no identity, only a description after
+  // the call shows whether a piece of a list went to a scorer that needs it whole.
+  void Confirm(Time answered, v1::ScoreCallResponse scored) {
+    channel_.Call(kDescribe, v1::DescribeRequest(), answered + owner_.DescribeTimeout(),
+                  [this, answered, response = std::move(scored)](
+                      Time /*now*/, const absl::StatusOr<std::string>& description) mutable {
+                    const absl::StatusOr<CheckedRanker> found =
+                        description.ok() ? owner_.check_.Check(*description, listener_)
+                                         : description.status();
+                    // A ranker that has begun to stop since is the same one.
+                    if (found.ok() ? found->source == ranker_.source : WasSentAway(found.status()))
+                      return End(answered, absl::OkStatus(), &response);
+                    checked_ = false;
+                    End(answered, AnotherRanker());
+                  });
   }
 
   void End(Time now, const absl::Status& status, v1::ScoreCallResponse* response = nullptr) {
@@ -195,13 +293,20 @@ class RemoteLanes::Lane {
     outcome.took = outcome.ended - outcome.started;
     // A sidecar outlives its worker, and tells of that one's death.
     const bool gave_out = absl::IsUnavailable(status) && was_available_ && channel_.Usable();
-    outcome.lost = !status.ok() && !refused &&
+    outcome.lost = !status.ok() && !WasSentAway(status) && status != AnotherRanker() &&
                    (gave_out || channel_.Broken() || now >= deadline_ || absl::IsDeadlineExceeded(status));
     if (status.ok() || absl::IsUnavailable(status)) owner_.available_ = status.ok();
     if (absl::IsUnavailable(status) && !owner_.probing_) owner_.Probe(now);
     if (response != nullptr && response->responses_size() > 0)
       owner_.keeps_payloads_ = response->responses(0).payload_kept();
-    response != nullptr ? Take(*response, omitted_, outcome) : outcome.Fail(status);
+    // The host makes such a call anew, if it may. A second in a row fails, lest it go on for ever.
+    const bool spoilt = status == CutOffCall() || status == AnotherRanker();
+    handed_back_ = spoilt && !handed_back_ && RankingOf(outcome.slices.front()).catalog().second_calls();
+    if (handed_back_) {
+      for (Slice& slice : outcome.slices) slice.deferred = true;
+    } else {
+      response != nullptr ? Take(*response, omitted_, ranker_.source, outcome) : outcome.Fail(status);
+    }
     call_ = {};
     if (stream_ && stream_->unwanted()) std::exchange(stream_, nullptr)->Drop();
     owner_.Finished(number_, outcome);
@@ -221,6 +326,12 @@ class RemoteLanes::Lane {
   bool excused_ = false;
   bool resent_ = false;
   bool was_available_ = false;
+  std::optional<absl::Status> ending_;
+  // The last call was spoilt, and went back unscored.
+  bool handed_back_ = false;
+  // Of the present connection.
+  uint64_t listener_ = 0;
+  CheckedRanker ranker_;
   // The ranker has described itself over the present connection, and no stream has been opened since.
   bool checked_ = false;
   // Its own, since a connection bounds the unfinished messages of all its calls together.
@@ -228,10 +339,12 @@ class RemoteLanes::Lane {
 };
 
 RemoteLanes::RemoteLanes(Loop& loop, int count, const std::string& address,
-                         const v1::DescribeResponse& ranker, Duration patience, size_t full_call_bytes)
+                         const v1::DescribeResponse& ranker, Duration patience, size_t full_call_bytes,
+                         std::string_view product, LocalUsers trusted)
     : RealLanes(count),
-      first_(ranker),
-      products_(NamedProducts(ranker)),
+      address_(address),
+      trusted_(std::move(trusted)),
+      check_(ranker, product),
       streams_(ranker.streams()),
       batch_items_(static_cast<int>(ranker.batch_items())),
       patience_(patience),
@@ -244,36 +357,26 @@ RemoteLanes::RemoteLanes(Loop& loop, int count, const std::string& address,
 
 RemoteLanes::~RemoteLanes() = default;
 
-absl::Status RemoteLanes::CheckDescription(const std::string& description) {
-  v1::DescribeResponse ranker;
-  ranker.ParseFromString(description);
-  const std::set<std::string> named = NamedProducts(ranker);
-  const auto refuse = [&](const std::string& cause) {
-    if (!std::exchange(warned_, true)) spdlog::error("{}", cause);
-    return absl::UnavailableError(cause);
-  };
-  for (const std::string& product : products_) {
-    if (named.contains(product) || named.contains("*")) continue;
-    return refuse("the ranker no longer lists the product " + product +
-                  "; restart this host to take up its new ones");
-  }
-  if (const std::string name = NewlyListwise(first_, ranker); !name.empty())
-    return refuse("the ranker's scorer " + name +
-                  " is now listwise; restart this host to send it whole lists");
-  warned_ = false;
-  return absl::OkStatus();
-}
-
 Duration RemoteLanes::DescribeTimeout() const { return std::max(patience_, kLongestDescribe); }
 
 void RemoteLanes::Probe(Time now) {
   probing_ = true;
-  probes_.Call("/tariff.v1.Ranker/Describe", v1::DescribeRequest(), now + DescribeTimeout(),
+  probes_.Call(kDescribe, v1::DescribeRequest(), now + DescribeTimeout(),
                [this](Time ended, const absl::StatusOr<std::string>& response) {
                  // One that is slow to answer may only be busy.
                  if (!absl::IsDeadlineExceeded(response.status())) {
-                   const absl::Status found = response.ok() ? CheckDescription(*response) : response.status();
-                   const bool was_gone = !std::exchange(connected_, !absl::IsUnavailable(found));
+                   absl::Status found =
+                       response.ok() ? WhoListens(address_, trusted_).trusted : response.status();
+                   const bool stranger = response.ok() && absl::IsPermissionDenied(found);
+                   if (stranger) WarnRarely(std::string(found.message()));
+                   if (found.ok()) found = check_.Check(*response, 0).status();
+                   // The connection may be to a ranker that has been replaced since.
+                   if (response.ok() && !found.ok()) probes_.Retire();
+                   const bool was_gone = !std::exchange(connected_, !absl::IsUnavailable(found) && !stranger);
+                   if (!was_gone && !connected_ && !WasSentAway(found)) {
+                     check_.OnGone();
+                     source_ = 0;
+                   }
                    if (was_gone && connected_) available_ = true;
                  }
                  probing_ = !connected_;

@@ -18,11 +18,12 @@
 #include "tariff/mesh/candidates.h"
 #include "tariff/net/address.h"
 #include "tariff/net/grpc_channel.h"
+#include "tariff/net/listening.h"
 
 namespace tariff {
 namespace {
 
-absl::StatusOr<std::string> AskOnce(const std::string& address) {
+absl::StatusOr<std::string> AskOnce(const std::string& address, const LocalUsers& trusted) {
   Loop loop;
   GrpcChannel channel(loop, address);
   absl::StatusOr<std::string> answer;
@@ -32,6 +33,8 @@ absl::StatusOr<std::string> AskOnce(const std::string& address) {
                  loop.Stop();
                });
   loop.Run();
+  if (!answer.ok()) return answer;
+  if (absl::Status listener = WhoListens(address, trusted).trusted; !listener.ok()) return listener;
   return answer;
 }
 
@@ -217,7 +220,8 @@ Ranked RemoteRanking::Conclude(const Depth& depth) {
 
 bool RemoteRanking::Listwise(int scorer) const noexcept { return Has(listwise_, scorer); }
 
-void RemoteRanking::Ask(int stage, int begin, int end, v1::ScoreRequest& call) const {
+void RemoteRanking::Ask(int stage, int begin, int end, v1::ScoreRequest& call) {
+  ++stages_[stage].asked;
   *call.mutable_request() = request_;
   call.set_payload_key(payload_key_);
   call.set_payload_omitted(payload_state_ == Payload::kKept);
@@ -345,18 +349,19 @@ RemoteRanker::RemoteRanker(v1::DescribeResponse description, std::string_view pr
   if (listwise.ok() && !description_.listwise_scorers().empty()) listwise_ = *std::move(listwise);
 }
 
-absl::StatusOr<RemoteRanker> RemoteRanker::Describe(const std::string& address, std::string_view product) {
+absl::StatusOr<RemoteRanker> RemoteRanker::Describe(const std::string& address, std::string_view product,
+                                                    const LocalUsers& trusted) {
   if (!IsLoopback(address)) {
     return absl::InvalidArgumentError("a ranker's address must be HOST:PORT on loopback or unix:PATH, not " +
                                       address);
   }
-  absl::StatusOr<std::string> answer = AskOnce(address);
+  absl::StatusOr<std::string> answer = AskOnce(address, trusted);
   for (int tries = 0; absl::IsUnavailable(answer.status()) || absl::IsDeadlineExceeded(answer.status());
        ++tries) {
     if (tries % 100 == 0)
       spdlog::warn("waiting for the ranker at {}: {}", address, answer.status().ToString());
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    answer = AskOnce(address);
+    answer = AskOnce(address, trusted);
   }
   const std::string subject = "the ranker at " + address;
   if (!answer.ok())

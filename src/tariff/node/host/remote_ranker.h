@@ -5,6 +5,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "tariff/economy/inventory.h"
 #include "tariff/host/ranker.h"
+#include "tariff/net/local_users.h"
 #include "tariff/node/seed.h"
 #include "tariff/v1/ranker.pb.h"
 
@@ -32,7 +33,12 @@ class RemoteRanking final : public Ranking {
   bool WasWarm(int scorer) const noexcept override { return Has(warm_, scorer); }
 
   // Fills in the request for items [begin, end) of the open stage.
-  void Ask(int stage, int begin, int end, v1::ScoreRequest& call) const;
+  void Ask(int stage, int begin, int end, v1::ScoreRequest& call);
+  // Whether the stage has been asked for in several calls.
+  bool InPieces(int stage) const { return stages_[stage].asked > 1; }
+  // Whether scores from this CheckedRanker's source may join those that it has. The first always may.
+  bool Accepts(uint64_t source) { return source == (source_ ? *source_ : source_.emplace(source)); }
+  const Catalog& catalog() const { return catalog_; }
   bool MayOmitPayload() const { return !payload_.empty() && payload_state_ != Payload::kForgotten; }
   // Checks that call's response and keeps it. Returns how many of the items are done: none if the ranker has
   // forgotten a payload that the call `omitted`.
@@ -56,6 +62,7 @@ class RemoteRanking final : public Ranking {
     int scorer = 0;
     std::vector<uint64_t> input;  // best first; empty in a first stage without candidates
     std::vector<Part> parts;
+    int asked = 0;
   };
   struct Item {
     double score = 0;
@@ -85,6 +92,7 @@ class RemoteRanking final : public Ranking {
   const google::protobuf::RepeatedField<float>* rank_weights_;
   ScorerSet listwise_;
   ScorerSet warm_ = 0;
+  std::optional<uint64_t> source_;
   std::vector<StageState> stages_;
 };
 
@@ -93,7 +101,8 @@ class RemoteRanker final : public Ranker {
   // Asks the ranker at `address` what it has, and waits for as long as nothing answers there. Its bare names
   // are of `product`.
   static absl::StatusOr<RemoteRanker> Describe(const std::string& address,
-                                               std::string_view product = kDefaultProduct);
+                                               std::string_view product = kDefaultProduct,
+                                               const LocalUsers& trusted = {});
 
   explicit RemoteRanker(v1::DescribeResponse description, std::string_view product = kDefaultProduct);
 

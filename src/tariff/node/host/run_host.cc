@@ -36,9 +36,11 @@ absl::Status RunHost(const HostOptions& options, const std::shared_ptr<Ranker>& 
 absl::Status RunRemoteHost(const HostOptions& options, const std::string& address, Duration patience) {
   absl::StatusOr<HostProcess> process = HostProcess::Make(options);
   if (!process.ok()) return process.status();
-  absl::StatusOr<RemoteRanker> ranker = RemoteRanker::Describe(address, options.host.product);
+  const LocalUsers& trusted = process->node().local_users();
+  absl::StatusOr<RemoteRanker> ranker = RemoteRanker::Describe(address, options.host.product, trusted);
   if (!ranker.ok()) return ranker.status();
-  RemoteLanes lanes(process->node().loop(), options.lanes, address, ranker->description(), patience);
+  RemoteLanes lanes(process->node().loop(), options.lanes, address, ranker->description(), patience,
+                    RemoteLanes::kFullCallBytes, options.host.product, trusted);
   return process->Run(*ranker, lanes);
 }
 

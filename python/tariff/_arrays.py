@@ -66,8 +66,15 @@ def write_values(name: str, array: Array, values: Values) -> None:
         raise BadRequest(f"the feature '{name}' must be numbers or strings, and is {array.dtype}")
 
 
+def _is_masked(given: object) -> bool:
+    """NumPy drops the masks of rows in a list. A row of plain numbers is not searched."""
+    if isinstance(given, (list, tuple)):
+        return bool(given) and isinstance(given[0], (list, tuple, np.ndarray)) and any(map(_is_masked, given))
+    return isinstance(given, np.ma.MaskedArray) and bool(np.any(given.mask))
+
+
 def as_array(name: str, given: ArrayLike) -> Array:
-    if isinstance(given, np.ma.MaskedArray) and np.any(given.mask):
+    if _is_masked(given):
         raise BadRequest(f"'{name}' has masked values, so fill them in")
     try:
         array = np.asarray(given)

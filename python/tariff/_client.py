@@ -2,8 +2,10 @@
 
 import os
 import threading
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Coroutine, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Generic, TypeVar
@@ -29,6 +31,11 @@ CHANNEL_OPTIONS = [
     # As with Tariff's other clients, $http_proxy does not apply.
     ("grpc.enable_http_proxy", 0),
 ]
+
+# Between two new channels to an address that cannot be reached.
+REDIAL_S = 0.5
+# gRPC takes a longer one for a deadline that has passed.
+LONGEST_TIMEOUT_S = 1e8
 
 T = TypeVar("T")
 Ranked = TypeVar("Ranked")
@@ -98,6 +105,24 @@ def _reported(response: RankResponse) -> Reported:
     return response.reported
 
 
+def _read_credentials(certs: str | os.PathLike[str]) -> grpc.ChannelCredentials:
+    return grpc.ssl_channel_credentials(
+        *(Path(certs, name).read_bytes() for name in ("ca.crt", "client.key", "client.crt")))
+
+
+class _Channel:
+    """A gRPC channel, and how many calls are under way on it."""
+
+    def __init__(self, channel: Any) -> None:
+        self.close = channel.close
+        self._method = channel.unary_unary(METHOD, None, RankResponse.FromString)
+        self.opened = time.monotonic()
+        self.calls = 0
+
+    def send(self, body: bytes, timeout: float) -> Any:
+        return self._method(body, timeout=min(timeout, LONGEST_TIMEOUT_S))
+
+
 class _Caller(ABC, Generic[Ranked, Counted]):
     def __init__(self, address: str, *, certs: str | os.PathLike[str] | None = None,
                  server_name: str = "router.tariff", timeout: float = 1.0) -> None:
@@ -108,13 +133,12 @@ class _Caller(ABC, Generic[Ranked, Counted]):
         """
         self._address, self._timeout = address, timeout
         self._options: list[tuple[str, int | str]] = [*CHANNEL_OPTIONS]
+        self._certs = certs
         self._credentials = None
         if certs is not None:
-            files = (Path(certs, name).read_bytes() for name in ("ca.crt", "client.key", "client.crt"))
-            self._credentials = grpc.ssl_channel_credentials(*files)
+            self._credentials = _read_credentials(certs)
             self._options.append(("grpc.ssl_target_name_override", server_name))
-        self._channel: Any = None
-        self._method: Any = None
+        self._channel: _Channel | None = None
         self._connecting = threading.Lock()
 
     def rank(self, ids: ArrayLike | None = None, features: Mapping[str, ArrayLike] | None = None,
@@ -143,16 +167,30 @@ class _Caller(ABC, Generic[Ranked, Counted]):
     @abstractmethod
     def _report(self, body: bytes) -> Counted: ...
 
-    def _send(self, api: Any, body: bytes, timeout: float) -> Any:
-        """Makes a call with `api`, which is grpc or grpc.aio."""
+    def _begin(self, api: Any) -> _Channel:
+        """Returns the channel for a call with `api`, which is grpc or grpc.aio."""
         with self._connecting:
-            if self._channel is None:
-                if self._credentials is None:
-                    self._channel = api.insecure_channel(self._address, self._options)
-                else:
-                    self._channel = api.secure_channel(self._address, self._credentials, self._options)
-                self._method = self._channel.unary_unary(METHOD, None, RankResponse.FromString)
-        return self._method(body, timeout=timeout)
+            if self._channel is None and self._certs is None:
+                self._channel = _Channel(api.insecure_channel(self._address, self._options))
+            elif self._channel is None:
+                # They may have been renewed, or be in the middle of that.
+                with suppress(OSError):
+                    self._credentials = _read_credentials(self._certs or "")
+                self._channel = _Channel(api.secure_channel(self._address, self._credentials, self._options))
+            self._channel.calls += 1
+            return self._channel
+
+    def _end(self, channel: _Channel, code: grpc.StatusCode | None) -> bool:
+        """Returns whether the channel is now to be closed.
+
+        One that is down is replaced, since older releases of gRPC attend to it only every 5 s.
+        """
+        with self._connecting:
+            channel.calls -= 1
+            down = code == grpc.StatusCode.UNAVAILABLE and time.monotonic() > channel.opened + REDIAL_S
+            if down and channel is self._channel:
+                self._channel = None
+            return channel is not self._channel and not channel.calls
 
     def _failure(self, error: grpc.RpcError) -> Exception:
         if error.code() == grpc.StatusCode.INVALID_ARGUMENT:
@@ -182,10 +220,15 @@ class Client(_Caller[Answer, Reported]):
         return self._call(body, self._timeout, _reported)
 
     def _call(self, body: bytes, timeout: float, read: Callable[[RankResponse], T]) -> T:
+        channel, code = self._begin(grpc), None
         try:
-            return read(_check(self._send(grpc, body, timeout)))
+            return read(_check(channel.send(body, timeout)))
         except grpc.RpcError as error:
+            code = error.code()
             raise self._failure(error) from None
+        finally:
+            if self._end(channel, code):
+                channel.close()
 
 
 class AsyncClient(_Caller[Coroutine[Any, Any, Answer], Coroutine[Any, Any, Reported]]):
@@ -208,7 +251,12 @@ class AsyncClient(_Caller[Coroutine[Any, Any, Answer], Coroutine[Any, Any, Repor
         return await self._call(body, self._timeout, _reported)
 
     async def _call(self, body: bytes, timeout: float, read: Callable[[RankResponse], T]) -> T:
+        channel, code = self._begin(grpc.aio), None
         try:
-            return read(_check(await self._send(grpc.aio, body, timeout)))
+            return read(_check(await channel.send(body, timeout)))
         except grpc.RpcError as error:
+            code = error.code()
             raise self._failure(error) from None
+        finally:
+            if self._end(channel, code):
+                await channel.close()

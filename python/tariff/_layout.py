@@ -131,7 +131,9 @@ class Layout:
 def _stack(parts: Sequence[Array], pad: float | None, least: int) -> Array:
     """Joins rows, and with `pad` fills their lists to one length of `least` or more."""
     if pad is None:
-        return np.concatenate(parts)
+        # By itself, NumPy would follow the strides of repeated context, and put the columns first.
+        shape = (sum(map(len, parts)), *parts[0].shape[1:])
+        return np.concatenate(parts, out=np.empty(shape, parts[0].dtype))
     length = max(least, *(it.shape[1] for it in parts))
     joined = np.full((sum(map(len, parts)), length, *parts[0].shape[2:]), pad, parts[0].dtype)
     at = 0

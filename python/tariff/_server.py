@@ -1,8 +1,11 @@
 """Serves tariff.v1.Ranker, for `tariff-host --ranker ADDRESS`."""
 
+import errno
 import gc
 import ipaddress
+import secrets
 import signal
+import socket
 import sys
 import threading
 from collections.abc import Iterator, Mapping
@@ -44,8 +47,9 @@ class Server:
                 self._models.submit(scorer.prepare).result()
             except BadModel as error:
                 raise BadModel(f"scorer '{name}': {error}") from error.__cause__
+        self._identity = 1 + secrets.randbits(63)
         description = DescribeResponse(
-            scorers=list(scorers), answer_items=answer_items, streams=True,
+            scorers=list(scorers), answer_items=answer_items, streams=True, identity=self._identity,
             listwise_scorers=[name for name, it in scorers.items() if it.listwise],
             batch_items=max(it.batch_items for it in scorers.values()),
         ).SerializeToString()
@@ -55,6 +59,8 @@ class Server:
         })
         options = [("grpc.so_reuseport", 0), ("grpc.max_receive_message_length", -1)]
         self._server = grpc.server(ThreadPoolExecutor(MOST_THREADS), [handler], options=options)
+        if _is_taken(address):
+            raise RuntimeError(f"another ranker listens at {address}, so stop that first")
         port = self._server.add_insecure_port(address)
         self.address = address if address.startswith("unix:") else f"{address.rpartition(':')[0]}:{port}"
         self._server.start()
@@ -100,6 +106,8 @@ class Server:
             for _ in call.requests:
                 reply.responses.add(error_code=grpc.StatusCode.UNIMPLEMENTED.value[0],
                                     error=f"this ranker has no scorer '{name}' for the product '{product}'")
+        for response in reply.responses:
+            response.identity = self._identity
         return bytes(reply.SerializeToString())
 
 
@@ -113,6 +121,15 @@ def serve(scorers: Mapping[str, Scorer], address: str = "127.0.0.1:7500", *, ans
         signal.signal(number, lambda *_: server.stop())
     print(f"serving {', '.join(scorers)} at {server.address}", file=sys.stderr, flush=True)
     server.wait()
+
+
+def _is_taken(address: str) -> bool:
+    """gRPC deletes whatever socket lies at a path, both when it starts to listen there and when it stops."""
+    if not address.startswith("unix:"):
+        return False
+    with socket.socket(socket.AF_UNIX) as probe:
+        probe.setblocking(False)
+        return probe.connect_ex(address.removeprefix("unix:")) in (0, errno.EAGAIN)
 
 
 def _is_local(address: str) -> bool:

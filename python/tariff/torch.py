@@ -1,6 +1,8 @@
 """Serves PyTorch models."""
 
+import threading
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from typing import Any
 
 import torch
@@ -16,11 +18,17 @@ __all__ = ["Scorer"]
 FULL_ROUNDING, HALF_ROUNDING = 1e-4, 0.05
 
 
+def _evaluate(module: torch.nn.Module) -> None:
+    # A module of torch.export keeps the mode that it was exported in.
+    with suppress(NotImplementedError):
+        module.eval()
+
+
 class Scorer(_scorer.Scorer):
     """As tariff.Scorer, for a model that takes and returns tensors on `device`.
 
-    A module, or the module of a method, is moved there and put in evaluation mode. By default, `rounding`
-    follows its weights' precision.
+    A module, or the module of a method, is moved there, and by default `rounding` follows its weights'
+    precision. Any module that the model calls is put in evaluation mode.
     """
 
     def __init__(self, model: Callable[..., Any], inputs: Mapping[str, Input], *, listwise: bool,
@@ -28,12 +36,24 @@ class Scorer(_scorer.Scorer):
                  rounding: float | None = None) -> None:
         self._device = torch.device(device)
         half = False
-        if isinstance(module := getattr(model, "__self__", model), torch.nn.Module):
-            module.to(self._device).eval()
+        module = getattr(model, "__self__", model)
+        self._hides_modules = not isinstance(module, torch.nn.Module)
+        if isinstance(module, torch.nn.Module):
+            _evaluate(module.to(self._device))
             half = any(it.dtype in (torch.float16, torch.bfloat16) for it in module.parameters())
         if rounding is None:
             rounding = HALF_ROUNDING if half else FULL_ROUNDING
         super().__init__(model, inputs, listwise=listwise, batch_items=batch_items, rounding=rounding)
+
+    def prepare(self) -> None:
+        if self._hides_modules:
+            own = threading.current_thread()
+            hook = torch.nn.modules.module.register_module_forward_pre_hook(
+                lambda module, _: _evaluate(module) if threading.current_thread() is own else None)
+            # The trials say why a run fails.
+            with hook, suppress(Exception):
+                self._scores([self._sample])
+        super().prepare()
 
     def _run(self, arguments: dict[str, Array]) -> tuple[Array, float | None]:
         if self._device.type != "cuda":

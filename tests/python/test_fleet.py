@@ -17,7 +17,7 @@ import numpy as np
 import pytest
 import tariff
 from tariff import BadRequest, Floats, Ints, Refused, Scorer
-from tariff.v1.ranker_pb2 import ScoreCall
+from tariff.v1.ranker_pb2 import DescribeResponse, ScoreCall, ScoreCallResponse
 
 from calls import asked
 from example_fleet import ExampleFleet
@@ -165,6 +165,10 @@ def test_threads_share_a_client(shop):
         assert list(pool.map(lambda _: client.rank(**FEW).items.tolist(), range(16))) == [BEST] * 16
 
 
+def test_a_timeout_may_be_infinite(shop):
+    assert shop.client.rank(**FEW, timeout=float("inf")).items.tolist() == BEST
+
+
 def test_outcomes_are_reported(shop):
     receipt = shop.client.rank(**FEW, receipt=True, request_features=np.array([1, 2])).message.receipt
     reported = shop.client.report([(receipt, 0.5), (b"torn", 1)])
@@ -190,6 +194,7 @@ def test_a_refusal_names_its_reason(shop):
     ({"features": {"price": np.ones(3, complex)}}, "is complex128"),
     ({"context": {"seen": np.array([2**63], np.uint64)}}, "too large for an int64"),
     ({"features": {"price": np.ma.masked_equal([1, 0, 2], 0)}}, "'price' has masked values"),
+    ({"features": {"price": list(np.ma.masked_equal([[1], [0], [2]], 0))}}, "'price' has masked values"),
     ({"context": {"seen": [5, 2**63 + 1]}}, "9223372036854775809, which is too large for an int64"),
     ({"context": {"seen": [-5, 2**63 + 1]}}, "9223372036854775809, which is too large for an int64"),
     ({"context": {"seen": [np.uint64(5), 2**53 + 1]}}, "'seen' has 9007199254740993, and the model takes"),
@@ -230,6 +235,37 @@ def test_both_clients_use_mutual_tls_and_trust_only_their_own_authority(shop, tm
     for options in ({}, {"certs": tmp_path}, {"certs": certs, "server_name": "coordinator.tariff"}):
         with tariff.Client(address, **options) as client, pytest.raises(Refused, match="^UNREACHABLE"):
             client.rank(**FEW)
+
+
+def test_a_client_that_cannot_connect_starts_anew_with_its_present_certificates(shop, tmp_path):
+    ip, certs = shop.fleet.ip, shop.fleet.folder / "certs"
+    shop.fleet.spawn("tls2", BIN / "tariff", "gateway", "--tls", "--region", "local",
+                     "--listen", f"{ip}:7403", "--coordinators", f"{ip}:7420", "--certs", certs)
+    subprocess.run([BIN / "tariff", "certs", tmp_path], check=True, capture_output=True)
+    with tariff.Client(f"{ip}:7403", certs=tmp_path, timeout=30) as client:
+        assert not answered(client, **FEW)
+        for name in ("ca.crt", "client.crt", "client.key"):
+            shutil.copy(certs / name, tmp_path)
+        assert wait_for(lambda: answered(client, **FEW), "an answer").items.tolist() == BEST
+
+
+def test_a_ranker_does_not_take_the_socket_of_one_that_runs(shop):
+    scorers = {"model": Scorer(lambda price: price, PRICE, listwise=False)}
+    with pytest.raises(RuntimeError, match="another ranker listens"):
+        tariff.Server(scorers, f"unix:{shop.fleet.folder.parent}/ranker")
+    assert shop.client.rank(**FEW).items.tolist() == BEST
+
+
+def test_each_ranker_has_an_identity_of_its_own_and_repeats_it():
+    call = ScoreCall(requests=[asked([1], {"price": [2.]})]).SerializeToString()
+    scorers, identities = {"model": Scorer(lambda price: price, PRICE, listwise=False)}, {0}
+    for _ in range(2):
+        with tariff.Server(scorers, "127.0.0.1:0") as it, grpc.insecure_channel(it.address) as channel:
+            described = DescribeResponse.FromString(channel.unary_unary("/tariff.v1.Ranker/Describe")(b""))
+            reply, = channel.stream_stream("/tariff.v1.Ranker/ScoreStream")(iter([call]))
+        assert ScoreCallResponse.FromString(reply).responses[0].identity == described.identity
+        identities.add(described.identity)
+    assert len(identities) == 3
 
 
 def test_a_ranker_listens_only_on_its_own_machine():

@@ -158,6 +158,16 @@ def priced(*prices):
     return [asked(list(range(np.size(it))), {"price": it}) for it in prices]
 
 
+def test_repeated_context_reaches_a_model_row_by_row():
+    def model(seen):
+        assert seen.flags.c_contiguous
+        return seen.sum(1)
+
+    scorer = Scorer(model, {"seen": Floats("seen", "items", 3)}, listwise=False)
+    scorer.prepare()
+    assert score(scorer, asked([1, 2], {}, {"seen": [1., 2., 3.]})) == [[6, 6]]
+
+
 def test_a_request_without_candidates_is_malformed():
     request = ScoreRequest(scorer="model", positions={"count": 5})
     assert score(Scorer(lambda price: price, PRICE, listwise=False), request) == [

@@ -98,6 +98,21 @@ def test_a_modules_method_runs_in_evaluation_mode():
     assert score(scorer, asked([1, 2], {"x": [3., 5.]})) == [[3, 5]]
 
 
+def test_so_does_a_module_inside_a_function():
+    module = nn.Sequential(nn.BatchNorm1d(1, eps=1e-12))
+    scorer = Scorer(lambda x: module(x), {"x": Floats("x", "items", 1)}, listwise=True)
+    scorer.prepare()
+    assert score(scorer, asked([1, 2], {"x": [3., 5.]})) == [[3, 5]]
+
+
+def test_an_exported_module_is_served():
+    exported = torch.export.export(nn.ReLU(), (), {"input": torch.ones(3)},
+                                   dynamic_shapes={"input": {0: torch.export.Dim.AUTO}})
+    scorer = Scorer(exported.module(), {"input": Floats("x", "items")}, listwise=True)
+    scorer.prepare()
+    assert score(scorer, asked([1, 2], {"x": [3., -5.]})) == [[3, 0]]
+
+
 @pytest.mark.parametrize("model, cause", [
     (lambda x: {"click": x}, "returned dict"),
     (lambda x: x.argsort(), "returned torch.int64"),

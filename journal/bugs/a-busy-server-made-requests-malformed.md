@@ -5,5 +5,4 @@
 - **Cause.** The host blamed a request that failed four times while made-up items passed once, whatever the code. It also repeated each `UNAVAILABLE`, in case its connection had gone stale.
 - **Fix.** A busy, late or unavailable run says nothing of its values, and is neither repeated nor blamed. Only a connection that has really closed gets a second call.
   gRPC's error for a large message has the same code, and Triton's for a full queue has another, so those two are told apart by their words.
-- **What is left.** A server that fails calls at random with `INTERNAL` can still get a sound request blamed, since servers give that code for bad values too.
 - **Tests.** `test_a_busy_server_loads*`, `test_a_host_does_not_repeat*`

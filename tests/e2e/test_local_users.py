@@ -4,13 +4,16 @@ import grp
 import os
 import pwd
 import socket
+import subprocess
+import sys
 from contextlib import closing
 from urllib.request import urlopen
 
 import pytest
 
 from by_hand import ByHand
-from harness import ROOT
+from example_fleet import ExampleFleet
+from harness import BIN, ROOT, wait_for
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can call as another user")
 NOBODY, DAEMON = pwd.getpwnam("nobody"), pwd.getpwnam("daemon")
@@ -106,3 +109,31 @@ def test_probes_stay_open_to_all(fleet):
 def test_an_unknown_name_is_an_error(tmp_path, flag):
     result = ByHand(tmp_path).run("proxy", "--gateways", "127.0.0.1:1", flag, "no-such-name")
     assert (result.returncode, "no-such-name" in result.stderr) == (2, True), result.stderr
+
+
+@pytest.mark.parametrize("kind", ["--ranker", "--models"])
+def test_a_host_calls_no_ranker_or_model_server_of_another_user(tmp_path, kind):
+    """The stranger serves no method but Describe."""
+    stranger = """if True:
+        import grpc, os, sys
+        from concurrent.futures import ThreadPoolExecutor
+        describe = grpc.unary_unary_rpc_method_handler(lambda *_: b"\\n\\1a\\20\\1")
+        handler = grpc.method_handlers_generic_handler("tariff.v1.Ranker", {"Describe": describe})
+        server = grpc.server(ThreadPoolExecutor(2), [handler])
+        os.seteuid(int(sys.argv[2]))
+        server.add_insecure_port(sys.argv[1])
+        os.seteuid(0)
+        server.start()
+        server.wait_for_termination()
+    """
+    with closing(ExampleFleet(tmp_path)) as fleet:
+        address = f"{fleet.ip}:7500"
+        subprocess.run([BIN / "tariff", "certs", fleet.folder / "certs"], check=True, capture_output=True)
+        (tmp_path / "models.toml").write_text(f'[scorers.a]\nserver = "{address}"\n')
+        fleet.spawn("stranger", sys.executable, "-c", stranger, address, NOBODY.pw_uid)
+        host = BIN / "tariff-host", kind, address if kind == "--ranker" else tmp_path
+        fleet.spawn_host(0, *host)
+        wait_for(lambda: f"user {NOBODY.pw_uid} listens at {address}" in fleet.host_log(0), "a refusal")
+        fleet.spawn_host(1, *host, "--local-users", "nobody")
+        called = f"{fleet.ip}:7420" if kind == "--ranker" else "UNIMPLEMENTED"
+        wait_for(lambda: called in fleet.host_log(1), "a call")

@@ -47,7 +47,7 @@ def strings_of(raw):
 class Server:
     """Each model scores x @ (2, -1), plus the bytes of a text, and then applies its version's function.
 
-    A call that names no version gets the newest. Only `first` answers in raw form.
+    A call that names no version gets the default, or else the newest. Only `first` answers in raw form.
     """
 
     def __init__(self, messages, address):
@@ -55,6 +55,9 @@ class Server:
         self._messages, self._address = messages, address
         self.versions = {"3": lambda scores: scores}
         self.lists_versions = True
+        self.default = None
+        # What a response states, of the version that was asked for and the one that ran.
+        self.states = lambda asked, ran: ran
         self.on_call = lambda request, texts, context: None
         self.texts = []
         self.overlapped = False
@@ -93,9 +96,10 @@ class Server:
         if rows > LARGEST_BATCH or b"forbidden" in texts:
             context.abort(grpc.StatusCode.INVALID_ARGUMENT, "too large a batch, or a forbidden word")
         scores = (x.reshape(rows, 2) @ [2.0, -1.0] + [len(text) for text in texts]).astype("<f8")
-        version = request.model_version or max(self.versions)
+        version = request.model_version or self.default or max(self.versions)
         scores = self.versions[version](scores)
-        response = self._messages.ModelInferResponse(model_name=request.model_name, model_version=version)
+        response = self._messages.ModelInferResponse(model_name=request.model_name)
+        response.model_version = self.states(request.model_version, version)
         output = response.outputs.add(name="y", datatype="FP64", shape=[rows, 1])
         if request.model_name == "first":
             response.raw_output_contents.append(scores.tobytes())
@@ -199,6 +203,93 @@ def test_only_a_version_that_has_been_checked_gives_scores(shop, server, listed)
     server.versions = server.versions | {"5": lambda scores: 2 * scores}
     wait_for(lambda: ask() or {2} in seen)
     assert seen == {frozenset({1}), frozenset({2})}
+
+
+def test_a_server_that_states_no_version_serves_the_one_that_it_chooses(shop, server):
+    server.states = lambda asked, ran: ""
+    server.versions, server.default = server.versions | {"4": lambda scores: 2 * scores}, "3"
+    shop.describe(server.scorer("first"))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    assert shop.scores(**REQUEST) == SCORES
+
+
+def test_a_server_that_repeats_the_requests_version_gives_no_scores_of_an_unchecked_one(shop, server):
+    server.states = lambda asked, ran: asked
+    server.versions, server.default = server.versions | {"2": lambda scores: -scores}, "3"
+    shop.describe(server.scorer("first"))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    server.default = "2"
+    assert [shop.scores(**REQUEST) for _ in range(3)] == [SCORES] * 3
+
+
+def test_a_new_version_that_hangs_leaves_the_earlier_one_serving(shop, server):
+    server.lists_versions = False
+    shop.describe(server.scorer("first"))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    checked, mended = threading.Event(), threading.Event()
+
+    def hang(request, texts, _context):
+        if not request.model_version:
+            texts == [b"0"] and checked.set()
+            mended.wait()
+
+    server.on_call = hang
+    try:
+        wait_for(lambda: shop.call(**REQUEST) and checked.is_set())
+        assert shop.scores(**REQUEST) == SCORES
+    finally:
+        mended.set()
+
+
+def test_a_server_that_restarts_with_other_weights_is_checked_again(shop, server, messages):
+    shop.describe(server.scorer("first"))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    assert shop.scores(**REQUEST) == SCORES
+    successor = Server(messages, f"{shop.ip}:8001")
+    server.stop()
+    successor.start()
+    try:
+        wait_for(lambda: shop.call(**REQUEST).HasField("answer"))
+        assert successor.texts[0] == {b"0"}
+    finally:
+        successor.stop()
+
+
+@known_bug("nothing shows that a server has changed a model's weights in place")
+def test_an_answer_has_one_models_scores_though_its_server_reloads_in_place(shop, server):
+    shop.describe(server.scorer("first", 'version = "3"\nbatch_items = 10'))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    factors = itertools.chain([1], itertools.repeat(2))
+    server.versions = {"3": lambda scores: next(factors) * scores if scores[0] == 1 else scores}
+    answer = shop.call(range(20), {"text": [""], "x": [1, 1]}, answer_items=20).answer
+    promise(len(set(answer.scores)) < 2, "it mixes two models")
+
+
+def test_a_server_that_fails_at_random_makes_no_request_malformed(shop, server):
+    shop.describe(server.scorer("first", 'version = "3"\nbatch_items = 100'))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    # The first request passes at its second try, and the next at its sixth.
+    fails = iter([True, False] + [True] * 5)
+    server.on_call = lambda _, texts, context: (
+        b"abcd" in texts and next(fails, False) and context.abort(grpc.StatusCode.INTERNAL, "a lapse"))
+    assert [shop.scores(**REQUEST) for _ in range(2)] == [SCORES] * 2
+
+
+def test_without_second_calls_a_server_gets_each_request_once(shop, server):
+    shop.describe(server.scorer("first", "", DECLARED.replace("false", "true") + "\nbatch_items = 100"))
+    shop.start_with(ONE_SCORER.replace("0.01", "0.01, one_call = true, second_calls = false"))
+    shop.await_ready()
+    calls = []
+    server.on_call = lambda _, texts, context: (
+        b"fails" in texts and (calls.append(texts) or context.abort(grpc.StatusCode.INTERNAL, "a fault")))
+    assert shop.call([1], x=[0, 0], text=["fails"]).HasField("refusal")
+    assert len(calls) == 1
 
 
 def test_after_a_stall_the_checked_version_serves_and_a_refused_one_does_not(shop, server):

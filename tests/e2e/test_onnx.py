@@ -8,6 +8,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import grpc
 import numpy as np
@@ -15,7 +16,8 @@ import pytest
 from pytest import approx
 
 from harness import BIN, ROOT, loopback_address, wait_for
-from model_fleet import TWO_SCORERS, api  # noqa: F401
+from known_bug import known_bug, promise
+from model_fleet import ONE_SCORER, TWO_SCORERS, api  # noqa: F401
 from onnx_fleet import FIRST, LOADED, declare, dims, models, refusal_of, serve, shop, switch  # noqa: F401
 from onnx_models import WEIGHTS, T
 
@@ -725,6 +727,48 @@ def test_external_data_can_be_overwritten_under_a_model_that_serves(shop):
         (shop.models / "next.onnx").rename(shop.models / "first.onnx")
         wait_for(lambda: 10 in seen)
     assert seen == {5, 10}
+
+
+@known_bug("a model's file does not say which feature each column of an input holds")
+def test_features_in_the_wrong_order_are_noticed(switch):
+    answer = switch(models.linear(), 'inputs.x = ["second", "first"]').rank([7], first=[1], second=[0])
+    promise(answer.scores == [2] or answer.warning, "the score is not the model's")
+
+
+@known_bug("the runtime looks at a run's deadline only between two operators", certain=False)
+def test_one_long_operator_stops_when_its_request_is_due(shop):
+    nodes = [models.node("Range", ["zero", "user", "one"], ["places"]),
+             models.node("Reshape", ["places", "column"], ["corners"]),
+             models.node("Add", ["corners", "box"], ["boxes"]),
+             models.node("Reshape", ["places", "row"], ["worth"]),
+             models.node("NonMaxSuppression", ["boxes", "worth", "all"], ["kept"]),
+             models.node("Size", ["kept"], ["count"]), models.node("Cast", ["count"], ["real"], to=T.FLOAT),
+             models.node("Add", ["x", "real"], ["y"])]
+    ports = [("x", T.FLOAT, ["n"]), ("user", T.FLOAT, [])], [("y", T.FLOAT, ["n"])]
+    model = models.model(nodes, *ports, zero=np.float32(0), one=np.float32(1), column=[1, -1, 1],
+                         row=[1, 1, -1], box=np.float32([0, 0, 0.5, 0.5]), all=[10 ** 9])
+    host = serve(shop, model, dims(model) + "sample.user = 2")
+
+    def ticks():
+        time.sleep(0.5)
+        return int(Path(f"/proc/{host.pid}/stat").read_text().rpartition(")")[2].split()[11])
+
+    try:
+        assert shop.call([7], {"user": [1e6]}, x=[1]).HasField("refusal")
+        promise(-ticks() + ticks() < 10, "it still computes")
+    finally:
+        host.kill()
+
+
+def test_a_starting_host_waits_for_external_data(shop):
+    models.save(models.linear(), shop.models / "first.onnx", external=True)
+    (shop.models / "first.data").rename(shop.models / "on its way")
+    shop.describe(FIRST)
+    shop.start_with(ONE_SCORER)
+    shop.await_log("first.data is not there yet")
+    (shop.models / "on its way").rename(shop.models / "first.data")
+    shop.await_ready()
+    assert shop.scores(IDS, x=X) == LINEAR
 
 
 def test_a_scorer_comes_and_goes_and_costs_only_its_depth_to_callers_that_lack_its_feature(shop):

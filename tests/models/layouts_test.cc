@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <functional>
@@ -25,9 +26,11 @@ struct Lists final : Model {
     Floats gains(x.shape[items_first ? 1 : 0]);
     for (size_t at = 0; at < values.size(); ++at) gains[list_of(at)] += std::max(values[at] - 5, 0.F);
     const std::span<float> users = inputs.size() > 1 ? ValuesOf(inputs.back()) : std::span<float>();
+    for (float& user : users) user = user < least_user ? 0 : user;
     for (size_t at = 0; at < values.size(); ++at)
       values[at] += gains[list_of(at)] + std::reduce(users.begin(), users.end());
     for (float& value : values) value *= x.shape.front() > 1 ? 1 + noise : 1;
+    for (float& value : values) value += values.size() > 1 && value > 2 ? rounding : 0;
     return x;
   }
 
@@ -37,6 +40,9 @@ struct Lists final : Model {
 
   bool items_first = true;
   float noise = 0;
+  float least_user = 0;
+  // Of real values in a run of several, however that is laid out, as by dynamic quantization.
+  float rounding = 0;
   int runs = 0;
   std::function<bool(const Shape&, std::span<float>)> rejects = [](auto&&...) { return false; };
   Signature ports{{{"x", Element::kFloat, {-1, -1}}}, {{"y", Element::kFloat, {-1, -1}}}};
@@ -64,7 +70,9 @@ class Layouts : public testing::Test {
     std::iota(positions.begin(), positions.end(), 0);
     std::vector<Exact> scores(x.size());
     const Rows rows{&feed, positions, scores.data()};
-    return checked.mapping.Score({&rows, 1}, kNever).ok() ? scores : std::vector<Exact>();
+    const absl::Status scored =
+        audited_ ? checked.Score({&rows, 1}, kNever) : checked.mapping.Score({&rows, 1}, kNever);
+    return scored.ok() ? scores : std::vector<Exact>();
   }
 
   void ServeWithRowsUpTo(int most) {
@@ -74,6 +82,7 @@ class Layouts : public testing::Test {
   }
 
   ScorerSpec spec_;
+  bool audited_ = false;
   int trials_ = 0;
   const std::shared_ptr<Lists> model_ = std::make_shared<Lists>();
 };
@@ -128,6 +137,13 @@ TEST_F(Layouts, NorIsNoiseThatComesWithTheSizeOfABatch) {
   EXPECT_THAT(Scores({1, 2, 9}), ElementsAre(5, 6, 13));
 }
 
+TEST_F(Layouts, QuantizationIsNoSignOfSwappedDimensions) {
+  audited_ = true;
+  model_->items_first = false;
+  model_->rounding = 0.05F;
+  EXPECT_THAT(Scores({3, 3.1F, 3, 3, 3, 3, 3, 3, 4.9F, 0}), testing::SizeIs(10));
+}
+
 TEST_F(Layouts, AFirstRequestWaitsForNoTrials) {
   for (int input = 0; input < 7; ++input) {
     const std::string name = "user" + std::to_string(input);
@@ -160,6 +176,32 @@ TEST_F(Layouts, AServedModelOfIndependentItemsGetsItsUserOnce) {
   spec_.server = "127.0.0.1:1";
   spec_.listwise = false;
   EXPECT_THAT(Scores({1, 2, 3}), ElementsAre(11, 12, 13));
+}
+
+// Made-up items show neither mistake, and a server's runs are checked only in a sample.
+class KnownBugOfDeclarations : public Layouts {
+ protected:
+  KnownBugOfDeclarations() {
+    audited_ = true;
+    model_->items_first = false;
+    spec_.server = "127.0.0.1:1";
+    spec_.listwise = false;
+  }
+};
+
+TEST_F(KnownBugOfDeclarations, AListwiseModelThatIsDeclaredOtherwiseGetsPieces) {
+  spec_.batch_items = 2;
+  const std::vector<Exact> scores = Scores({9, 1, 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(scores, testing::AnyOf(IsEmpty(), ElementsAre(13, 5, 6))),
+                          "{ 13, 5, 2 }");
+}
+
+TEST_F(KnownBugOfDeclarations, AHistoryThatIsDeclaredAsItemsCountsOnceForEach) {
+  model_->ports.inputs.push_back({"user", Element::kFloat, {-1, -1}});
+  model_->least_user = 5;
+  spec_.dims["user"] = {{Axis::kBatch}, {Axis::kItems}};
+  const std::vector<Exact> scores = Scores({1, 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(scores, testing::AnyOf(IsEmpty(), ElementsAre(11, 12))), "{ 21, 22 }");
 }
 
 }  // namespace

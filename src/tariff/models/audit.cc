@@ -15,6 +15,7 @@ constexpr int64_t kFirstRuns = 64;
 constexpr int64_t kRunsASample = 64;
 constexpr int64_t kRunsSuspect = 100'000;
 constexpr size_t kSwappedItems = 8;
+constexpr Exact kFarLess = 100;
 // Equal items may score a rounding apart, by their places in a kernel's block.
 constexpr Exact kTie = 1e-6;
 
@@ -84,15 +85,22 @@ absl::StatusOr<bool> DependsOnList(const Mapping& mapping, std::span<const Item>
   return Distance(together, *again) <= Rounding(mapping.spec(), together);
 }
 
-// A declaration that swaps the items and the batch gives a listwise model lists of one.
-bool DependsOnListIfSwapped(const Mapping& swapped, const Run& run, Time due) {
+// A declaration that swaps the items and the batch gives a listwise model lists of one. Quantization moves a
+// score alike in both layouts, so the same items must move it far less as they are declared.
+bool DependsOnListOnlyIfSwapped(const Mapping& mapping, const Mapping& swapped, const Run& run, Time due) {
   const Feed* first = run.items.front().feed;
   const size_t own = std::ranges::find_if(run.items, [&](const Item& item) { return item.feed != first; }) -
                      run.items.begin();
   const auto items = std::span(run.items).first(std::min(own, kSwappedItems));
   const absl::StatusOr<Scores> together = ScoreItems(swapped, items, due);
-  return together.ok() &&
-         DependsOnList(swapped, items, *together, Tolerance(swapped.spec(), *together), due).value_or(false);
+  if (!together.ok()) return false;
+  const Exact tolerance = Tolerance(swapped.spec(), *together);
+  if (!DependsOnList(swapped, items, *together, tolerance, due).value_or(false)) return false;
+  const absl::StatusOr<Scores> declared = ScoreItems(mapping, items, due);
+  const auto best = std::ranges::max_element(*together) - together->begin();
+  const absl::StatusOr<Scores> alone = ScoreItems(mapping, items.subspan(best, 1), due);
+  return declared.ok() && alone.ok() &&
+         kFarLess * Distance((*declared)[best], alone->front()) < Distance((*together)[best], alone->front());
 }
 
 absl::Status Contradiction(const char* what) {
@@ -126,7 +134,7 @@ absl::Status Audit::CheckOrder(const Mapping& mapping, const Run& run, Time due)
 }
 
 absl::Status Audit::Score(const Mapping& mapping, std::span<const Rows> rows, Time due) {
-  if (absl::Status scored = mapping.Score(rows, due); !scored.ok()) return scored;
+  if (absl::Status scored = mapping.Score(rows, due); !scored.ok() || rows.front().feed->once) return scored;
   bool relied_on = !mapping.whole();
   bool history = false;
   for (size_t input = 0; input < mapping.inputs().size(); ++input) {
@@ -146,7 +154,7 @@ absl::Status Audit::Score(const Mapping& mapping, std::span<const Rows> rows, Ti
   if (!depends.ok())
     return DidNotRun(depends.status()) && (history || runs_ <= suspect_until_) ? depends.status()
                                                                                : absl::OkStatus();
-  if (*depends ? !relied_on : !(swapped_ && DependsOnListIfSwapped(*swapped_, run, due)))
+  if (*depends ? !relied_on : !(swapped_ && DependsOnListOnlyIfSwapped(mapping, *swapped_, run, due)))
     return absl::OkStatus();
   suspect_until_ = runs_ + kRunsSuspect;
   if (!*depends)

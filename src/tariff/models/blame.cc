@@ -14,6 +14,8 @@ namespace {
 
 // The first may land in a batch with a bad request's call that was already on its way.
 constexpr int kRetriesAtAServer = 3;
+constexpr int kRetriesAfterALapse = 8;
+constexpr Duration kLapsesCount = std::chrono::seconds(30);
 constexpr Duration kLongestWait = 2 * RetryLease::kLongest;
 constexpr Duration kWaitStep = FromMillis(1);
 // The lease is taken only once it has been free for so many steps. So first calls, which wait for one, go
@@ -79,10 +81,20 @@ absl::Status RetryOrBlame(const Checked& model, const Rows& rows, const absl::St
                           ServerTurns& turns, Slice& slice) {
   const Mapping& mapping = model.mapping;
   Retries retries(mapping.spec(), turns, slice, took);
+  const bool served = !mapping.spec().server.empty();
+  if (rows.feed->once) return absl::IsInvalidArgument(failure) ? failure : ModelsFault(failure);
+  // Servers give other codes for bad values too, but also for faults of their own that come and go.
+  const bool doubtful = served && !absl::IsInvalidArgument(failure);
+  const auto lately = [&](const std::atomic<Time>& lapse) {
+    return doubtful && Now() < lapse.load() + kLapsesCount;
+  };
+  Lapses& lapses = *model.lapses;
+  const int most = !served ? 1 : lately(lapses.in_company) ? kRetriesAfterALapse : kRetriesAtAServer;
   bool same_text = true;
-  for (int retry = 0; retry < (mapping.spec().server.empty() ? 1 : kRetriesAtAServer); ++retry) {
+  for (int retry = 0; retry < most; ++retry) {
     const auto again = retries.Run([&] { return model.Score({&rows, 1}, slice.due); });
     if (!again) return ModelsFault(failure);
+    if (again->ok() && doubtful) (retry == 0 ? lapses.in_company : lapses.alone) = Now();
     if (again->ok() || DidNotRun(*again)) return *again;
     same_text = same_text && again == failure;
     if (retry > 0) continue;
@@ -92,9 +104,13 @@ absl::Status RetryOrBlame(const Checked& model, const Rows& rows, const absl::St
       return retries.Run([&] { return control.Score(slice.due).status(); }).value_or(*again);
     };
     absl::Status passed = run_control();
-    if (!passed.ok() && !DidNotRun(passed) && !mapping.spec().server.empty()) passed = run_control();
+    if (!passed.ok() && !DidNotRun(passed) && served) {
+      passed = run_control();
+      if (passed.ok() && doubtful) lapses.alone = Now();
+    }
     if (!passed.ok()) return absl::IsResourceExhausted(passed) ? passed : ModelsFault(*again);
   }
+  if (lately(lapses.alone)) return ModelsFault(failure);
   // A text that varies may quote whatever else was in the server's batch.
   return absl::InvalidArgumentError(same_text ? failure.message() : "the model fails on its values");
 }

@@ -11,8 +11,8 @@ namespace tariff::models {
 // that is loading, and for another caller's value in their batch.
 //
 // Returns OK if the rows have now been scored. Returns InvalidArgument, with a text for their caller, if they
-// go on failing while made-up items pass. Any other error is the model's.
-// The failed run `took` so long, and its turn has ended.
+// go on failing while made-up items pass, and the server has not failed at random of late. Any other error is
+// the model's. The failed run `took` so long, and its turn has ended.
 absl::Status RetryOrBlame(const Checked& model, const Rows& rows, const absl::Status& failure, Duration took,
                           ServerTurns& turns, Slice& slice);
 

@@ -218,7 +218,8 @@ absl::Status Mapping::Run(std::span<const Rows> rows, int items, Time due) const
   items += padding;
   std::vector<Tensor> tensors;
   for (size_t input = 0; input < inputs().size(); ++input) tensors.push_back(Fill(input, rows, items));
-  const absl::StatusOr<Tensor> output = model_->Run(std::move(tensors), declared_.output.port.name, due);
+  const auto run = rows.front().feed->once ? &Model::RunOnce : &Model::Run;
+  const absl::StatusOr<Tensor> output = (*model_.*run)(std::move(tensors), declared_.output.port.name, due);
   if (!output.ok()) return output.status();
   const absl::StatusOr<std::vector<Exact>> scores = ReadScores(declared_.output, *output, items);
   if (!scores.ok()) return scores.status();

@@ -18,6 +18,8 @@ struct Feed {
   std::vector<std::vector<Column>> columns;
   // By input: the sum of its columns' widths.
   std::vector<int> widths;
+  // Its values may reach the model's server only once: nothing retries or checks its run.
+  bool once = false;
 };
 
 // Some of one request's candidates, and where their scores go.

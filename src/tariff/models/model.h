@@ -54,6 +54,10 @@ class Model {
   // several at once. The result is of no use after `due`. Unavailable means that this version is gone, and
   // ResourceExhausted that it is busy.
   virtual absl::StatusOr<Tensor> Run(std::vector<Tensor> inputs, const std::string& output, Time due) = 0;
+  // As Run, but no failure makes it send the inputs again.
+  virtual absl::StatusOr<Tensor> RunOnce(std::vector<Tensor> inputs, const std::string& output, Time due) {
+    return Run(std::move(inputs), output, due);
+  }
 
   // The rest is for a version that can be lost, as a server's can, and is asked by the thread that asks its
   // source. Whether a run since the last call gives reason to look at the source at once.

@@ -193,7 +193,9 @@ class ModelRanking final : public Ranking {
       }
     }
     Bound bound{model, model->mapping.FindFeed(request, candidates_)};
-    if (bound.feed.ok()) model->used_at = Now();
+    if (!bound.feed.ok()) return bound;
+    model->used_at = Now();
+    bound.feed->once = !catalog_.second_calls() && !model->mapping.spec().server.empty();
     return bound;
   }
 

@@ -61,8 +61,11 @@ absl::Status RunModelHost(HostOptions options, const fs::path& folder, FileOpene
   // Should this fail, the exit code tells a supervisor to do it.
   options.restart = [&] { GiveWayTo(self, /*keep_subcommand=*/true).IgnoreError(); };
 
+  const absl::StatusOr<LocalUsers> trusted =
+      LocalUsers::Named(options.node.local_users, options.node.local_group);
+  if (!trusted.ok()) return trusted.status();
   const auto open = [=](const ScorerSpec& spec) -> absl::StatusOr<std::unique_ptr<ModelSource>> {
-    if (spec.file.empty()) return OpenServedModel(spec);
+    if (spec.file.empty()) return OpenServedModel(spec, *trusted);
     if (open_file != nullptr) return open_file(spec);
     return absl::FailedPreconditionError("model files need " + with_onnx.string() +
                                          ", which `make onnx` builds");

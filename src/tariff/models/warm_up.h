@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 
@@ -11,6 +12,13 @@ namespace tariff::models {
 // Each run of a check has at most so many times the items of the one before.
 inline constexpr int kTrialGrowth = 8;
 
+// When a server last failed a call that it then took.
+struct Lapses {
+  // Another caller's values in its batch may have been the cause.
+  std::atomic<Time> in_company = kLongAgo;
+  std::atomic<Time> alone = kLongAgo;
+};
+
 // A version that may serve.
 struct Checked {
   // For requests' rows, as Mapping::Score.
@@ -18,6 +26,7 @@ struct Checked {
 
   Mapping mapping;
   std::shared_ptr<Audit> audit{};
+  std::shared_ptr<Lapses> lapses = std::make_shared<Lapses>();
   // Of the longest run.
   double item_us = 0;
   // Some score was a number.

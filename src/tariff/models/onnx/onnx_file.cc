@@ -184,6 +184,8 @@ class OnnxFile final : public ModelSource {
     const absl::Cleanup remove = [&] { fs::remove_all(folder, error); };
     for (const auto& [location, checksum] : external_) {
       fs::create_directories((folder / location).parent_path(), error);
+      if (!fs::exists(file_.parent_path() / location, error) && !error)
+        return absl::UnavailableError("its external data " + location.string() + " is not there yet");
       if (!fs::copy_file(file_.parent_path() / location, folder / location, error)) {
         return absl::FailedPreconditionError(absl::StrCat("cannot copy its external data ", location.string(),
                                                           " to ", folder, ": ", error.message()));

@@ -1,5 +1,6 @@
 """One `tariff server`, and the hosts that join it."""
 
+import fcntl
 import os
 import resource
 import shutil
@@ -13,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from harness import TARIFF, popen, wait_for
+from known_bug import known_bug, promise
 from servers import POLICY, Servers
 
 
@@ -334,6 +336,65 @@ def test_a_voter_that_dies_as_it_gets_its_vote_is_dropped_on_an_operators_word(f
     fleet.await_log("a", "may never have used it")
     assert "the server c" in fleet.tariff("b", "machines", "recover", "--accept-loss", "--timeout", 60)
     wait_for(lambda: fleet.change("b", 2900).returncode == 0, "a change")
+
+
+def test_a_server_whose_writes_hang_stops_trusting_a_revoked_key(fleet: Servers) -> None:
+    fleet.found("a")
+    fleet.join("b", "a")
+    fleet.host("h", *fleet.through("a", "host"))
+    fleet.await_log("b")
+    fleet.await_log("h", "joined as")
+    fleet.kill("h")
+    # Each update of its folder waits for this lock.
+    lock = os.open(fleet.folder / "b/certs", os.O_RDONLY)
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        fleet.tariff("a", "machines", "revoke", "host", "h")
+        place = ["--region=local", "--class=standard", f"--matchers={fleet.ip('b')}:7472"]
+        certs = fleet.folder / "h/certs"
+        fleet.nodes["deaf"] = popen([TARIFF, "host", "--ranker=fennel", *place, "--certs", certs])
+        fleet.await_log("b", "certificate revoked")
+    finally:
+        os.close(lock)
+
+
+@known_bug("every server has the authority's key")
+def test_a_revoked_servers_folder_makes_no_key_that_works(fleet: Servers) -> None:
+    fleet.found("a")
+    fleet.join("b", "a", "--prepare")
+    assert fleet.failure("b")[0] == 0
+    fleet.tariff("a", "machines", "revoke", "server", "b")
+    certs = fleet.folder / "b/certs"
+    fleet.tariff("a", "certs", certs, "--operators", "ann")
+    promise(fleet.change("a", 2900, "--certs", certs, "--as", "ann").returncode != 0, "it changed the policy")
+
+
+@known_bug("the hosts' secret does not show whose folder is lost")
+def test_the_hosts_secret_replaces_no_host_that_runs(fleet: Servers) -> None:
+    fleet.found("a")
+    fleet.host("h", *fleet.through("a", "host"))
+    fleet.await_log("h", "this host is")
+    fleet.host("twin", *fleet.through("a", "host"), "--name", "h", "--replace")
+    wait_for(lambda: "join" in fleet.log("twin"), "an answer")
+    promise("joined as" not in fleet.log("twin"), "the running host is revoked")
+
+
+@known_bug("without a host, a snapshot of the only voter's disk is just like a reboot")
+def test_a_snapshot_from_before_any_machine_joined_takes_no_change(fleet: Servers) -> None:
+    fleet.found("a")
+    fleet.kill("a")
+    # The link keeps the mark's time of creation, as a snapshot does.
+    snapshot = shutil.copytree(fleet.folder / "a", fleet.folder / "snapshot")
+    (snapshot / "sole-voter").unlink()
+    (snapshot / "sole-voter").hardlink_to(fleet.folder / "a/sole-voter")
+    fleet.restart("a")
+    assert fleet.change("a", 2900, "--timeout", 60).returncode == 0
+    fleet.kill("a")
+    shutil.rmtree(fleet.folder / "a")
+    snapshot.rename(fleet.folder / "a")
+    fleet.restart("a")
+    fleet.await_log("a")
+    promise("deadline_ms = 3000" not in fleet.run("a", "policy", "show").stdout, "the change is lost")
 
 
 def test_a_policy_keeps_the_one_region_that_machines_join(fleet: Servers) -> None:

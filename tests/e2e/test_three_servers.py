@@ -107,8 +107,8 @@ def test_a_snapshot_of_the_only_voter_takes_no_change_before_or_after_it_hears_a
     fleet.kill("a", "b", "c", "h1", "h2")
     put_back_snapshot(fleet)
     fleet.await_log("a")
-    refused = fleet.change("a", 2800, "--timeout", 1)
-    assert refused.returncode == 4 and "does not hear any of its hosts" in refused.stderr
+    wait_for(lambda: "does not hear any of its hosts" in fleet.run("a", "status").stdout, "the wait")
+    assert fleet.change("a", 2800, "--timeout", 1).returncode == 4
     fleet.host("h1", "--join", fleet.ip("a"))
     fleet.await_log("a", "waits to hear from the others")
     assert fleet.change("a", 2800, "--timeout", 1).returncode == 4
@@ -148,6 +148,9 @@ def test_without_a_majority_changes_are_refused_until_lost_servers_are_replaced(
     fleet.join("a", "c")
     fleet.await_log("a", "no majority of the servers")
     fleet.kill("a")
+    # More than the third server takes at once.
+    for number in range(10):
+        fleet.host(f"new{number}", *fleet.through("c", "host"))
     for name in "a", "b":
         fleet.join(name, "c", "--replace")
         fleet.await_log(name, "joined as")
@@ -168,7 +171,8 @@ def test_a_revoked_server_stops_and_a_fourth_takes_its_vote(fleet: Servers) -> N
     fleet.await_answer("d")
     assert fleet.change("a", 2900).returncode == 0
     with Load(fleet, "b", "c", "d") as load:
-        assert "tariff retire a/matcher" in fleet.tariff("b", "machines", "revoke", "server", "a")
+        said = fleet.tariff("b", "machines", "revoke", "server", "a")
+        assert "tariff retire a/matcher" in said and "tariff certs --callers" in said
         code, log = fleet.failure("a")
         assert code == 7 and "has been revoked" in log
         fleet.await_voters("b", "c", "d")

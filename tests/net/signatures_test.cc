@@ -1,6 +1,7 @@
 // Versions on their way from a coordinator through a matcher to a host, with real keys and frames.
 #include "tariff/mesh/signatures.h"
 
+#include <gtest/gtest-spi.h>
 #include <openssl/x509.h>
 
 #include "absl/strings/escaping.h"
@@ -267,6 +268,20 @@ TEST_F(Signing, AVersionOutlastsTheEndOfItsSignersCertificate) {
   ASSERT_EQ(matcher_.Take(Party(tls, wire::Hello::COORDINATOR).signatures.Signed(WithCells(2, 8))),
             absl::OkStatus());
   EXPECT_EQ(Verdict(matcher_.Slice()), "OK");
+}
+
+using KnownBugOfSigning = Signing;
+
+TEST_F(KnownBugOfSigning, AKeyThatHasExpiredAndBeenRenewedSignsANewVersion) {
+  const TlsPtr former = As("coordinator");
+  X509* certificate = SSL_CTX_get0_certificate(former->context().get());
+  X509_gmtime_adj(X509_getm_notAfter(certificate), -60);
+  X509_sign(certificate, LoadKeyPair(folder_ / "ca").key.get(), EVP_sha256());
+  RenewCoordinator();
+  Release(WithCells(5, 8));
+  const bool taken =
+      matcher_.Take(Party(former, wire::Hello::COORDINATOR).signatures.Signed(WithCells(2, 9))).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(taken), "taken");
 }
 
 TEST_F(Signing, ARenewedSignatureReachesRoutersThroughEachOtherBeforeTheOldIsRevoked) {

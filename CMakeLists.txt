@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Tariff VERSION 0.5.0 LANGUAGES CXX C)
+project(Tariff VERSION 0.6.0 LANGUAGES CXX C)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

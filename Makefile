@@ -67,7 +67,7 @@ test-install: deb ## Install from the package and from a git URL, and run each o
 	@tools/install-kubernetes $(BUILD)/kubernetes
 	$(pytest) -m install
 
-test-upgrade: programs ## Upgrade serving fleets of 0.5.0, built from the git history; wants 4 idle cores
+test-upgrade: programs ## Upgrade serving fleets of 0.6.0, built from the git history; wants 4 idle cores
 	BUILD=$(BUILD) JOBS=$(JOBS) tools/build-releases
 	$(pytest) -m '$(UPGRADE_TESTS)'
 test-upgrade: FLEET_CORES = 4

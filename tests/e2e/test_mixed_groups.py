@@ -1,4 +1,4 @@
-"""Groups of products begin in a fleet that is half upgraded, and end when its coordinators roll back."""
+"""Groups of products hold in a fleet that is half upgraded, and when its coordinators roll back."""
 
 from contextlib import closing
 
@@ -60,10 +60,8 @@ def test_groups_keep_the_cap_and_the_products_apart_between_releases(tmp_path):
                 upgrade(fleet, hosts[half::2])
                 await_accelerators(fleet)
             wait_for(lambda: sum(attached(fleet)) == len(hosts), "the upgraded hosts")
-            grouped = attached(fleet)
             for node in fleet.find("coordinator"):
                 roll_back(fleet, node)
-            wait_for(lambda: attached(fleet) != grouped, "the hosts to leave their groups")
             await_accelerators(fleet)
         stop(hosts)
     assert 0.9 * CAP_LANES < peak_lanes(tmp_path.glob("ledger-*")) <= 1.05 * CAP_LANES

@@ -1,7 +1,6 @@
 """Drains, caps and staged changes in a fleet that is half upgraded."""
 
 import json
-import platform
 import re
 from contextlib import closing
 from pathlib import Path
@@ -26,10 +25,6 @@ regions.east = { hosts = { gen2 = 3 }, rate = 60 }
 def fleet(tmp_path):
     with closing(Fleet(tmp_path, ONE_REGION, program=RELEASED)) as fleet:
         yield fleet
-
-
-def change_flag(node, flag, value):
-    node.command[node.command.index(flag) + 1] = value
 
 
 def list_hosts(fleet, count):
@@ -60,32 +55,6 @@ def all_come_to_answer(fleet):
     with fleet.load():
         wait_for(lambda: all(map(answers, hosts)) or sum(map(answers, hosts)) > 1800, "answers")
     return all(map(answers, hosts))
-
-
-@pytest.mark.parametrize("drained_by", ["old coordinators", "new coordinators"])
-def test_a_host_that_was_drained_under_its_process_id_stays_drained(fleet, drained_by):
-    host = fleet.find("host")[0]
-    stop([host])
-    change_flag(host, "--number", "any")
-    fleet.start(host)
-    former = f"east/gen2/{platform.node().partition('.')[0]}-{host.pid}"
-    if drained_by == "new coordinators":
-        upgrade_control(fleet)
-    wait_for(lambda: former in fleet.tariff("status", "--hosts").stdout, "the host's name")
-    fleet.tariff("drain", former, "--wait")
-    if drained_by == "old coordinators":
-        upgrade_control(fleet)
-    for node in fleet.find("matcher") + [host]:
-        upgrade(fleet, [node], drained=host)
-    name = f"east/gen2/{platform.node()}"
-    wait_for(lambda: name in [each["name"] for each in ask(fleet, "status", "--hosts")["hosts"]], name)
-    fleet.tariff("undrain", "--gone")
-    assert former in fleet.tariff("undrain", name, check=False).stderr
-    with fleet.load():
-        await_answers(fleet.find("host")[1:])
-        assert answers(host) == 0
-        fleet.tariff("undrain", former)
-        await_answers([host])
 
 
 @pytest.mark.parametrize("rolled_back", [False, True])

@@ -9,7 +9,7 @@ import tarfile
 import tempfile
 import time
 import tomllib
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
@@ -36,20 +36,25 @@ class Release:
             return tomllib.load(file)
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 def release(request):
     return Release(request.param)
 
 
+@contextmanager
+def recorded_addresses(name):
+    """A member's folder names its address, so test runs on one machine take turns at it."""
+    with open(Path(tempfile.gettempdir()) / f"tariff-{name}-{os.getuid()}.lock", "w") as turn:
+        fcntl.flock(turn, fcntl.LOCK_EX)
+        yield
+
+
 @pytest.fixture
 def fleet(tmp_path):
-    # A member's folder names its address, so test runs on one machine take turns at it.
-    with open(Path(tempfile.gettempdir()) / f"tariff-{RECORDED_IP}-{os.getuid()}.lock", "w") as turn:
-        fcntl.flock(turn, fcntl.LOCK_EX)
-        with closing(ByHand(tmp_path, RECORDED_IP)) as started:
-            # The stored versions name it as the only member.
-            started.coordinator_name = "c0"
-            yield started
+    with recorded_addresses(RECORDED_IP), closing(ByHand(tmp_path, RECORDED_IP)) as started:
+        # The stored versions name it as the only member.
+        started.coordinator_name = "c0"
+        yield started
 
 
 def assert_holds(new, old):
@@ -129,17 +134,44 @@ def test_a_members_folder_opens_with_its_history(fleet, release):
     assert_serves(fleet, release)
 
 
-def test_the_census_still_counts_the_nodes_that_it_did(fleet):
-    release = Release("0.5.0")
+@pytest.mark.parametrize("name", ["0.5.0", "0.6.0"])
+def test_the_census_still_counts_the_nodes_that_it_did(fleet, name):
+    release = Release(name)
     start_member(fleet, release)
     fleet.start_coordinator()
     shown = json.loads(fleet.run("status", "--hosts", "--json").stdout)
     assert_holds(shown["matchers"], release.json("status.json")["matchers"])
 
 
+def test_a_drain_of_a_process_holds_its_machine_even_after_an_undone_undrain(fleet):
+    """Release 0.5.0 called a host without a name MACHINE-PID."""
+    release, former, name = Release("0.5.0"), "local/standard/rank-6699", "local/standard/rank"
+    start_member(fleet, release)
+    fleet.start_coordinator()
+    fleet.tariff("budget", 1)
+    place = ["--region", "local", "--coordinators", fleet.coordinator]
+    fleet.start("matcher", "matcher", *place, "--listen", f"{fleet.ip}:7410")
+    fleet.wrapper = ["unshare", "--map-root-user", "--uts", "sh", "-c", 'hostname rank && exec "$@"', "-"]
+    fleet.start("host", "host", *place, "--class", "standard", "--ranker", "fennel")
+
+    def state():
+        hosts = json.loads(fleet.run("status", "--hosts", "--json").stdout).get("hosts", [])
+        return {host["name"]: host["state"] for host in hosts}.get(name)
+
+    wait_for(lambda: state() == "drained", "the host to be drained")
+    assert former in fleet.run("undrain", name).stderr
+    fleet.tariff("undrain", former)
+    wait_for(lambda: state() in ("serving", "resting"), "the drain to end")
+    fleet.tariff("policy", "rollback", "--force")
+    wait_for(lambda: state() == "drained", "the drain to hold again")
+    fleet.tariff("undrain", "--gone")
+    assert former in fleet.tariff("policy", "show")
+
+
 @pytest.mark.parametrize("store", ["behind", "empty"])
-def test_a_coordinators_folder_refills_the_store(fleet, store):
-    release = Release("0.5.0")
+@pytest.mark.parametrize("name", ["0.5.0", "0.6.0"])
+def test_a_coordinators_folder_refills_the_store(fleet, name, store):
+    release = Release(name)
     start_member(fleet, release) if store == "behind" else fleet.start_store("--new")
     with open(fleet.certs / "ca.crt", "a") as authorities:
         authorities.write((release.folder / "authority.crt").read_text())
@@ -186,7 +218,7 @@ def test_a_policy_file_means_what_it_meant(fleet, release):
     assert_policy(fleet, release, 1)
 
 
-@pytest.mark.parametrize("name, rate", [("0.4.0", 1116), ("0.5.0", 1208)])
+@pytest.mark.parametrize("name, rate", [("0.4.0", 1116), ("0.5.0", 1208), ("0.6.0", 928)])
 def test_a_decision_log_stands_for_the_traffic_that_it_did(fleet, name, rate):
     folder = Release(name).folder
     log = fleet.folder / "decisions.jsonl"

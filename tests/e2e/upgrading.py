@@ -6,7 +6,7 @@ from pathlib import Path
 
 from harness import BIN, TARIFF, wait_for
 
-RELEASED = Path(os.environ.get("TARIFF_RELEASED_BIN_DIR", f"{BIN.parent}-0.5.0/bin")) / "tariff"
+RELEASED = Path(os.environ.get("TARIFF_RELEASED_BIN_DIR", f"{BIN.parent}-0.6.0/bin")) / "tariff"
 
 
 def stop(nodes):

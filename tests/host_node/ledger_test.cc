@@ -116,6 +116,7 @@ TEST(ReleasedLedger, OfLaterReleasesOpensWhole) {
   EXPECT_THAT(figures("0.3.0"), testing::ElementsAre(493, 216'531, 822'617, 2'624'447, 28));
   EXPECT_THAT(figures("0.4.0"), testing::ElementsAre(737, 3'905'546, 618'689, 6'447'167, 33));
   EXPECT_THAT(figures("0.5.0"), testing::ElementsAre(740, 3'884'527, 666'782, 5'979'507, 26));
+  EXPECT_THAT(figures("0.6.0"), testing::ElementsAre(703, 3'818'380, 652'714, 6'623'689, 32));
 }
 
 TEST(ReleasedLedger, OpensWhole) {

@@ -61,7 +61,7 @@ tariff model freeze
 tariff price set 0.01 --region local
 tariff drain far
 tariff budget 0.75 --region local
-tariff cap set rack 1.4 --lanes --region local
+tariff cap set rack 0.014 --kw --region local
 tariff pin quick --product ads
 # Nearly as many products as a policy may have.
 tariff policy show >wide.toml
@@ -75,8 +75,8 @@ tariff stage start ads.toml --manual
 sleep 3
 # The store is left in the middle of this cut.
 tariff budget 0.1 --force --as ann -m "power cap, zone été"
-kill -STOP $coordinator
 tariff store backup "$out/backup.db"
+kill -STOP $coordinator
 cp -r store kept
 kill -CONT $coordinator
 

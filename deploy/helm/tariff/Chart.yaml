@@ -2,7 +2,7 @@ apiVersion: v2
 name: tariff
 description: One region of a Tariff fleet
 type: application
-version: 0.5.0
-appVersion: "0.5.0"
+version: 0.6.0
+appVersion: "0.6.0"
 # Rankers run as native sidecars.
 kubeVersion: ">=1.29.0-0"

@@ -1,10 +1,14 @@
 // The commands that change one setting of the policy.
 #include <CLI/CLI.hpp>
+#include <chrono>
+#include <iostream>
 #include <memory>
+#include <thread>
 
 #include "absl/strings/numbers.h"
 #include "cli/commands.h"
 #include "cli/operating.h"
+#include "tariff/admin/gone_hosts.h"
 #include "tariff/admin/nodes.h"
 #include "tariff/admin/product_change.h"
 #include "tariff/economy/catalog.h"
@@ -94,6 +98,25 @@ void AddPrice(CLI::App& app, const std::shared_ptr<Flags>& flags) {
   }
 }
 
+absl::StatusOr<std::vector<std::string>> WatchForGoneHosts(const Operator& fleet,
+                                                           const wire::State& current) {
+  GoneHosts gone(current);
+  const auto until = std::chrono::steady_clock::now() + GoneHosts::kWatch;
+  for (bool last = false; !last && !gone.drains().empty();) {
+    last = std::chrono::steady_clock::now() >= until;
+    const absl::StatusOr<wire::FleetStatus> status = fleet.Status("", /*with_nodes=*/true);
+    if (!status.ok()) return status.status();
+    gone.See(*status);
+    if (!last && !gone.drains().empty()) std::this_thread::sleep_for(GoneHosts::kWatch / 16);
+  }
+  for (const std::string& region : gone.unheard()) {
+    std::cerr << "tariff: warning: the drains in " << region
+              << " stay, since not all its matchers are heard; "
+              << "try again later, retire a lost matcher, or name the hosts\n";
+  }
+  return gone.drains();
+}
+
 void AddDrains(CLI::App& app, const std::shared_ptr<Flags>& flags) {
   CLI::App& drain =
       AddChange(app, "drain", "Move traffic off hosts, matchers or regions", [flags](Request& request) {
@@ -114,9 +137,9 @@ void AddDrains(CLI::App& app, const std::shared_ptr<Flags>& flags) {
     auto& ended = *request.mutable_undrain()->mutable_names();
     ended.Add(flags->names.begin(), flags->names.end());
     if (flags->gone) {
-      const absl::StatusOr<wire::FleetStatus> status = fleet.Status("", /*with_nodes=*/true);
-      if (!status.ok()) return status.status();
-      for (std::string& name : DrainsOfGoneHosts(current, *status)) ended.Add(std::move(name));
+      const absl::StatusOr<std::vector<std::string>> gone = WatchForGoneHosts(fleet, current);
+      if (!gone.ok()) return gone.status();
+      ended.Add(gone->begin(), gone->end());
     }
     if (absl::Status named = CheckUndrain(current, request); !named.ok()) return named;
     return request;

@@ -5,6 +5,7 @@
 #include "absl/strings/ascii.h"
 #include "policy/sample_policy.h"
 #include "tariff/admin/change.h"
+#include "tariff/admin/gone_hosts.h"
 #include "tariff/admin/nodes.h"
 #include "tariff/admin/shortfall.h"
 #include "tariff/control/headcount.h"
@@ -76,6 +77,11 @@ class FormedFleet : public testing::Test {
     wire::FleetStatus status = MakeStatus(*snapshot_, View());
     ListNodes(*snapshot_, View(), status);
     return status;
+  }
+  std::vector<std::string> Gone(const wire::State& state) {
+    GoneHosts gone(state);
+    gone.See(Status());
+    return gone.drains();
   }
   double LiveLanes() {
     double lanes = 0;
@@ -160,14 +166,41 @@ TEST_F(FormedFleet, AHostIsGoneOnlyIfItsRegionIsHeardAndDoesNotListIt) {
     policy_.add_drained(name);
   Apply();
   Report("west-1", "aB");
-  EXPECT_THAT(DrainsOfGoneHosts(snapshot_->state(), Status()), ElementsAre("west/old/c", "west/old/7"));
+  EXPECT_THAT(Gone(snapshot_->state()), ElementsAre("west/old/c", "west/old/7"));
+}
+
+TEST_F(FormedFleet, AHostThatIsInNoReportWhileItChangesMatcherIsNotGone) {
+  policy_.add_drained("west/old/a");
+  Apply();
+  GoneHosts gone(snapshot_->state());
+  for (const char* hosts : {"", "a", ""}) {
+    Report("west-1", hosts);
+    gone.See(Status());
+  }
+  EXPECT_THAT(gone.drains(), ElementsAre());
+}
+
+TEST_F(FormedFleet, NoHostIsGoneWhileAMatcherOfTheCensusIsNotHeard) {
+  wire::State state = snapshot_->state();
+  state.mutable_policy()->add_drained("west/old/b");
+  state.clear_census();
+  wire::Census& row = *state.add_census();
+  row.set_region("west");
+  for (const char* name : {"west-1", "west-2"}) row.add_matchers()->set_name(name);
+  Report("west-1", "a");
+  GoneHosts gone(state);
+  gone.See(Status());
+  EXPECT_THAT(gone.drains(), ElementsAre());
+  EXPECT_THAT(gone.unheard(), ElementsAre("west"));
+  Report("west-2", "");
+  EXPECT_THAT(Gone(state), ElementsAre("west/old/b"));
 }
 
 TEST_F(FormedFleet, AHostThatIsDrainedUnderItsFormerNameIsNeitherGoneNorUndrainedUnderItsOwn) {
   wire::State state = snapshot_->state();
   state.mutable_policy()->add_drained("west/old/b-4242");
   Report("west-1", "aB");
-  EXPECT_THAT(DrainsOfGoneHosts(state, Status()), ElementsAre());
+  EXPECT_THAT(Gone(state), ElementsAre());
   EXPECT_THAT(CheckUndrain(state, Request("undrain { names: 'west/old/b' }")).ToString(),
               HasSubstr("undrain west/old/b-4242"));
   EXPECT_TRUE(CheckUndrain(state, Request("undrain { names: ['west/old/b', 'west/old/b-4242'] }")).ok());

@@ -43,5 +43,21 @@ TEST(ProcessDrains, OutlastChangesAndRestoresWhichAddNoOthers) {
   EXPECT_THAT(WithPolicy(state, SamplePolicy()).exact_drains(), IsEmpty());
 }
 
+TEST(ProcessDrains, HoldAgainWhenTheyArePutBack) {
+  const wire::State drained = WithDrain("east/old/rank-4242");
+  const wire::State ended = WithPolicy(WithPolicy(drained, SamplePolicy()), SamplePolicy());
+  EXPECT_THAT(ProcessDrains(ended, "east/old/rank"), IsEmpty());
+  for (const wire::State& later : {ended, TakeUpRestore(ended, FirstState(SamplePolicy()))}) {
+    EXPECT_THAT(ProcessDrains(WithPolicy(later, drained.policy()), "east/old/rank"),
+                ElementsAre("east/old/rank-4242"));
+  }
+}
+
+TEST(ProcessDrains, AnExactDrainThatIsPutBackHoldsNoOtherHost) {
+  const wire::Policy policy = WithDrain("east/old/rank-2").policy();
+  const wire::State ended = WithPolicy(WithPolicy(FirstState(SamplePolicy()), policy), SamplePolicy());
+  EXPECT_THAT(ProcessDrains(WithPolicy(ended, policy), "east/old/rank"), IsEmpty());
+}
+
 }  // namespace
 }  // namespace tariff

@@ -140,26 +140,6 @@ absl::Status CheckMatchers(const wire::Policy& policy, const Status& status,
   return CheckLabels(policy, labels, request);
 }
 
-std::vector<std::string> DrainsOfGoneHosts(const wire::State& state, const Status& status) {
-  absl::flat_hash_set<std::string> heard;
-  for (const Status::Matcher& matcher : status.matchers()) {
-    if (!matcher.silent()) heard.insert(matcher.region());
-  }
-  absl::flat_hash_set<std::string> in_use;
-  for (const Status::Host& host : status.hosts()) {
-    in_use.insert(host.name());
-    if (host.state() == "serving") continue;
-    for (std::string& name : ProcessDrains(state, host.name())) in_use.insert(std::move(name));
-  }
-  std::vector<std::string> gone;
-  for (const std::string& name : state.policy().drained()) {
-    const size_t slash = name.find('/');
-    if (slash != std::string::npos && heard.contains(name.substr(0, slash)) && !in_use.contains(name))
-      gone.push_back(name);
-  }
-  return gone;
-}
-
 absl::Status CheckUndrain(const wire::State& state, const wire::ChangeRequest& request) {
   const auto& names = request.undrain().names();
   for (const std::string& name : names) {

@@ -32,8 +32,6 @@ std::vector<std::string> RunningHosts(const wire::FleetStatus& status);
 absl::Status CheckHosts(const wire::FleetStatus& status, const wire::ChangeRequest& request,
                         const wire::Policy& before, const wire::Policy& after);
 
-// The drains of hosts that `status` does not list, although it hears their region.
-std::vector<std::string> DrainsOfGoneHosts(const wire::State& state, const wire::FleetStatus& status);
 // Fails if a host would stay drained under its former name.
 absl::Status CheckUndrain(const wire::State& state, const wire::ChangeRequest& request);
 

@@ -11,7 +11,6 @@
 #include "tariff/admin/survey.h"
 #include "tariff/control/openings.h"
 #include "tariff/policy/floors.h"
-#include "tariff/policy/process_drains.h"
 #include "tariff/policy/products.h"
 #include "tariff/policy/succession.h"
 
@@ -225,9 +224,6 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
   }
 
   wire::State next = WithPolicy(current->state(), *policy);
-  for (const auto& [host, matcher] : view.hosts) {
-    if (host->process() != 0 && host->release() == 0) MarkAsProcessDrain(host->name(), next);
-  }
   OpenFloors(now, reports_, next);
   for (const std::string& name : change.request.retire().names()) Retire(name, next);
   for (const std::string& name : policy->retired()) {

@@ -1,9 +1,10 @@
 #include "tariff/policy/process_drains.h"
 
 #include <algorithm>
+#include <iterator>
+#include <set>
 #include <string_view>
 
-#include "absl/container/flat_hash_set.h"
 #include "absl/strings/ascii.h"
 #include "tariff/policy/validate.h"
 
@@ -38,18 +39,16 @@ std::vector<std::string> ProcessDrains(const wire::State& state, const std::stri
 }
 
 void CarryExactDrains(const wire::State& before, wire::State& after) {
-  absl::flat_hash_set<std::string> inexact(before.policy().drained().begin(),
-                                           before.policy().drained().end());
-  for (const std::string& name : before.exact_drains()) inexact.erase(name);
+  std::set<std::string> of_processes(before.ended_process_drains().begin(),
+                                     before.ended_process_drains().end());
+  std::ranges::copy_if(before.policy().drained(), std::inserter(of_processes, of_processes.end()),
+                       EndsInNumber);
+  for (const std::string& name : before.exact_drains()) of_processes.erase(name);
   after.clear_exact_drains();
   for (const std::string& name : after.policy().drained()) {
-    if (EndsInNumber(name) && !inexact.contains(name)) after.add_exact_drains(name);
+    if (EndsInNumber(name) && of_processes.erase(name) == 0) after.add_exact_drains(name);
   }
-}
-
-void MarkAsProcessDrain(const std::string& name, wire::State& state) {
-  auto& exact = *state.mutable_exact_drains();
-  exact.erase(std::remove(exact.begin(), exact.end(), name), exact.end());
+  after.mutable_ended_process_drains()->Assign(of_processes.begin(), of_processes.end());
 }
 
 }  // namespace tariff

@@ -14,9 +14,7 @@ namespace tariff {
 // REGION/CLASS/MACHINE.
 std::vector<std::string> ProcessDrains(const wire::State& state, const std::string& host);
 
-// Lists the drains that `after` adds as exact, and keeps those that were.
+// Lists the drains that `after` adds as exact, unless they once were a process's, and keeps those that were.
 void CarryExactDrains(const wire::State& before, wire::State& after);
-// For the drain of a host that still runs 0.5.0.
-void MarkAsProcessDrain(const std::string& name, wire::State& state);
 
 }  // namespace tariff

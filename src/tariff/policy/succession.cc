@@ -121,6 +121,7 @@ wire::State TakeUpRestore(const wire::State& restored, wire::State present) {
   present.set_version(restored.version());
   wire::State next = WithPolicy(present, restored.policy());
   *next.mutable_exact_drains() = restored.exact_drains();
+  *next.mutable_ended_process_drains() = restored.ended_process_drains();
   *next.mutable_change() = restored.change();
   *next.mutable_lineage() = restored.lineage();
   next.mutable_lineage()->clear_recovery();

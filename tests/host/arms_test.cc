@@ -37,14 +37,22 @@ class ArmsAtAHost : public SchedulerRig {
 
 TEST_F(ArmsAtAHost, AnAnswerHasItsOwnSidesNameWhenItLeavesTheHost) {
   EXPECT_EQ(ServeWidest(false), "widest");
-  EXPECT_EQ(CandidatesName(nullptr, ServeWidest(true)), "medium");
-  EXPECT_EQ(CandidatesName(&pipeline(), ServeWidest(true)), "medium");
+  EXPECT_EQ(Unmarked(ServeWidest(true)), "medium");
 }
 
 TEST_F(ArmsAtAHost, APinnedRequestFallsBackOnlyToItsOwnSidesDepths) {
   item_us_["light"] = 150;
   EXPECT_EQ(ServeWidest(false), "wide");
-  EXPECT_EQ(CandidatesName(nullptr, ServeWidest(true)), "wide");
+  EXPECT_EQ(Unmarked(ServeWidest(true)), "wide");
+}
+
+// A router of 0.6.0 translates a bare name by its own rollout, which may be a later one.
+TEST_F(ArmsAtAHost, ANameThatBothSidesShareIsMarkedToo) {
+  const std::string name = Serve([](frame::Work& work) {
+    work.bid.study.Edit().set_candidate(true);
+    work.terms.fixed_depth = kBaseline;
+  });
+  EXPECT_EQ(name, pipeline().catalog().depths()[kBaseline].name + std::string(kCandidateSuffix));
 }
 
 TEST_F(ArmsAtAHost, ATrialsUserIsNotAnsweredAtADepthThatItsEstimateLeavesOut) {
@@ -63,7 +71,7 @@ TEST_F(ArmsAtAHost, ATrialsUserIsNotAnsweredAtADepthThatItsEstimateLeavesOut) {
     work.bid.study.Edit().set_candidate(true);
     work.bid.study.Edit().set_explored_depth(work.terms.fixed_depth.value_or(kBaseline));
   };
-  EXPECT_EQ(Serve(in_trial), "base");
+  EXPECT_EQ(Unmarked(Serve(in_trial)), "base");
 }
 
 }  // namespace

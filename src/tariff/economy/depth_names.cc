@@ -12,25 +12,28 @@ void ForEachName(v1::Answer& answer, const auto& visit) {
     visit(*step.mutable_depth());
 }
 
-}  // namespace
-
-std::string CandidatesName(const Pipeline* pipeline, std::string sent) {
-  if (sent.ends_with(kCandidateSuffix)) return sent.erase(sent.size() - kCandidateSuffix.size());
-  const std::optional<int> depth = pipeline != nullptr ? pipeline->catalog().FindDepth(sent) : std::nullopt;
-  if (!depth || !Has(pipeline->SeenBy(true).enabled(), *depth)) return sent;
-  return pipeline->SeenBy(true).depths()[*depth].name;
+// `joint` is a name in the table that has both sides' depths.
+std::string_view CandidatesName(const Pipeline& pipeline, std::string_view joint) {
+  const std::optional<int> depth = pipeline.catalog().FindDepth(joint);
+  if (!depth || !Has(pipeline.SeenBy(true).enabled(), *depth)) return Unmarked(joint);
+  return pipeline.SeenBy(true).depths()[*depth].name;
 }
+
+}  // namespace
 
 void MarkCandidatesNames(const Pipeline& pipeline, v1::Answer& answer) {
   ForEachName(answer, [&](std::string& name) {
-    std::string own = CandidatesName(&pipeline, name);
-    // A router may not know yet that the rollout has ended.
-    if (own != name || !pipeline.staged()) name = own.append(kCandidateSuffix);
+    name = std::string(CandidatesName(pipeline, name)).append(kCandidateSuffix);
   });
 }
 
-void UseCandidatesNames(const Pipeline* pipeline, v1::Answer& answer) {
-  ForEachName(answer, [&](std::string& name) { name = CandidatesName(pipeline, name); });
+std::string_view Unmarked(std::string_view name) {
+  if (name.ends_with(kCandidateSuffix)) name.remove_suffix(kCandidateSuffix.size());
+  return name;
+}
+
+void UnmarkNames(v1::Answer& answer) {
+  ForEachName(answer, [](std::string& name) { name.resize(Unmarked(name).size()); });
 }
 
 }  // namespace tariff

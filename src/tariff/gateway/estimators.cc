@@ -64,10 +64,9 @@ uint64_t Estimators::ModelOf(ProductId product) const {
   return found != nullptr ? found->estimator.model() : 0;
 }
 
-void Estimators::Rename(ProductId product, frame::Answer& answer) {
-  const Pipeline* pipeline = snapshot_->pipelines().WithId(product).get();
-  answer.depth = renamed_ = CandidatesName(pipeline, std::string(answer.depth));
-  if (answer.tail->has_explanation()) UseCandidatesNames(pipeline, answer.tail.Edit());
+void Estimators::Unmark(frame::Answer& answer) {
+  answer.depth = Unmarked(answer.depth);
+  if (answer.tail->has_explanation()) UnmarkNames(answer.tail.Edit());
 }
 
 Split::Ticket Estimators::Enrol(const Pipeline& pipeline, const frame::Call& call) {

@@ -22,11 +22,10 @@ class Estimators {
   Estimator& Of(ProductId product) { return products_.Find(product)->estimator; }
   // The origin of the learned model that it holds for the product, or 0.
   uint64_t ModelOf(ProductId product) const;
-  // Completes an answer for its caller, and learns from a final one. The product may have gone. The answer
-  // holds until the next.
+  // Completes an answer for its caller, and learns from a final one. The product may have gone.
   void OnAnswer(ProductId product, const frame::Work& work, frame::Answer& answer, bool provisional,
                 uint32_t likely) {
-    if (work.bid.study->candidate()) Rename(product, answer);
+    if (work.bid.study->candidate()) Unmark(answer);
     Product* found = products_.Find(product);
     if (found == nullptr) return answer.tail.Edit().clear_measured();
     provisional ? found->estimator.OnBaseline(work, answer) : found->estimator.OnAnswer(work, answer, likely);
@@ -56,7 +55,7 @@ class Estimators {
     Estimator estimator;
   };
 
-  void Rename(ProductId product, frame::Answer& answer);
+  static void Unmark(frame::Answer& answer);
   Product Make(const Pipeline& pipeline);
   absl::Status Report(const v1::Outcomes::Outcome& outcome);
 
@@ -67,8 +66,6 @@ class Estimators {
   absl::flat_hash_map<uint64_t, ProductId> by_receipt_layout_;
   // Of the products that have gone, so that no counter falls.
   Estimator::Counts former_;
-  // The depth of the last answer to a rollout's user.
-  std::string renamed_;
   uint64_t accepted_ = 0;
   uint64_t rejected_ = 0;
 };

@@ -14,7 +14,7 @@ namespace {
 std::optional<int> DepthOf(const Pipeline& pipeline, const frame::Work& work, const frame::Reply& reply) {
   const Catalog& catalog = pipeline.SeenBy(work.bid.study->candidate());
   const std::string_view name = reply.outcome.answer->depth;
-  if (work.bid.study->candidate()) return catalog.FindDepth(CandidatesName(&pipeline, std::string(name)));
+  if (work.bid.study->candidate()) return catalog.FindDepth(Unmarked(name));
   const bool alike = reply.depth < catalog.depths().size() && catalog.depths()[reply.depth].name == name;
   return alike ? static_cast<int>(reply.depth) : catalog.FindDepth(name);
 }
@@ -152,7 +152,7 @@ void Books::OnAnswer(Time now, Order& order, frame::Reply& reply) {
     if (order.logged && config_.on_decision) {
       v1::Answer logged;
       frame::Fill(answer, logged);
-      if (work.bid.study->candidate()) UseCandidatesNames(account->pipeline.get(), logged);
+      if (work.bid.study->candidate()) UnmarkNames(logged);
       config_.on_decision({account->pipeline->catalog(), work, logged});
     }
   }

@@ -49,6 +49,40 @@ TEST(Runs, GivesBackTheRoomOfABurst) {
   EXPECT_LE(runs.room(), 16);
 }
 
+TEST(Runs, KeepsTheNewestAnswersThatFitHoweverLongTheDeadline) {
+  for (const size_t bytes : {size_t{0}, size_t{3000}, size_t{100'000}}) {
+    Runs runs;
+    const std::string payload(bytes, 'x');
+    const Time due = Time() + std::chrono::minutes(1);
+    // It stays open throughout, at the ring's end.
+    runs.Open(Time(), 0, due);
+    const uint64_t last = 3 * Runs::kMostKeptBytes / (bytes + sizeof(Runs::Run));
+    for (uint64_t key = 1; key <= last; ++key) {
+      Runs::Run& run = runs.Open(Time(), key, due);
+      ASSERT_LE(runs.kept_bytes(), Runs::kMostKeptBytes);
+      run.latest.Keep(ReplyWith(payload));
+      runs.End(run);
+    }
+    EXPECT_NE(runs.Find(0), nullptr);
+    EXPECT_EQ(runs.Find(last / 2), nullptr);
+    EXPECT_NE(runs.Find(last * 3 / 4), nullptr);
+  }
+}
+
+TEST(Runs, KeepsNoMoreOfABurstThatNothingFollows) {
+  Runs runs;
+  const std::string payload(Runs::kMostKeptBytes / 4, 'x');
+  for (uint64_t key = 0; key < 20; ++key) runs.Open(Time(), key, Time() + std::chrono::minutes(1));
+  int kept = 0;
+  for (uint64_t key = 0; key < 20; ++key) {
+    Runs::Run& run = *runs.Find(key);
+    run.latest.Keep(ReplyWith(payload));
+    runs.End(run);
+    kept += run.answered() ? 1 : 0;
+  }
+  EXPECT_EQ(kept, 7);
+}
+
 // Keys repeat, deadlines differ, and runs end in any order, some of them late and some without an answer.
 TEST(Runs, AgreesWithAPlainMap) {
   struct Known {

@@ -11,6 +11,7 @@ void KeptAnswer::Keep(const frame::Reply& reply) {
   const frame::Answer& answer = *reply.outcome.answer;
   const size_t size = answer.items.bytes().size() + answer.scores.bytes().size() + answer.depth.size() +
                       answer.payload.size();
+  size_ = static_cast<uint32_t>(size + (answer.tail ? answer.tail->ByteSizeLong() : 0));
   if (reply.tail || answer.tail || !reply.warm_cost.empty() || size > kMostReusedBytes) {
     form_ = Form::kWhole;
     whole_ = std::make_unique<frame::Kept<frame::Reply>>(reply);

@@ -24,6 +24,10 @@ class KeptAnswer {
     form_ = Form::kNone;
     whole_.reset();
   }
+  // Frees the buffer too.
+  void Release() { *this = {}; }
+  // The answer's lists and texts, which is nearly all that it holds.
+  size_t size() const { return empty() ? 0 : size_; }
   // Starts to bring the buffer into the cache.
   void Prefetch() const {
     if (!bytes_.empty()) tariff::Prefetch(bytes_.data(), std::min(bytes_.size(), kPrefetchedBytes));
@@ -43,6 +47,7 @@ class KeptAnswer {
   uint16_t scores_ = 0;
   uint16_t name_ = 0;
   uint16_t payload_ = 0;
+  uint32_t size_ = 0;
   Price price_;
   std::optional<float> quality_;
   Version version_{};

@@ -11,6 +11,7 @@ namespace {
 constexpr int kMostMoves = 2;
 // A ring that is emptier than this by far would only spread its runs over more of the cache.
 constexpr size_t kSparsest = 16;
+constexpr size_t kSparsestWithBuffers = 8;
 
 }  // namespace
 
@@ -42,12 +43,15 @@ void Runs::Link(Run& run) {
 void Runs::MakeRoom(Time due) {
   for (int moves = 0; oldest_ != next_; ++oldest_) {
     Run& run = At(oldest_);
-    if (Forgotten(run)) {
-      run.latest.Clear();
+    const bool over = kept_bytes_ > kMostKeptBytes;
+    if (Forgotten(run) || (over && run.finished())) {
+      kept_bytes_ -= BytesOf(run);
+      // Buffers that wait long for their next answer would add up.
+      next_ - oldest_ < ring_.size() / kSparsestWithBuffers ? run.latest.Release() : run.latest.Clear();
       run.load = nullptr;
       continue;
     }
-    if (run.due_ <= due || ++moves > kMostMoves) break;
+    if (!over && (run.due_ <= due || ++moves > kMostMoves)) break;
     Run& front = At(next_);
     if (&front != &run) std::swap(front, run);
     Link(front);

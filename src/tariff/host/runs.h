@@ -56,10 +56,14 @@ class Runs {
     Counted<SharedLoad> load;
   };
 
+  // Finished runs take no more than this after an Open, and twice this between two. A copy of one that has
+  // been dropped runs again.
+  static constexpr size_t kMostKeptBytes = size_t{32} << 20;
+
   Runs() { Resize(kLeastRoom); }
 
-  // There is no run of this key. A finished run is remembered until another opens after it is due.
-  // References to runs hold until the next Open.
+  // There is no run of this key. A finished run is remembered until another opens after it is due, or needs
+  // its room. References to runs hold until the next Open.
   Run& Open(Time now, uint64_t key, Time due);
   // Find is about to be asked for this key.
   void Expect(uint64_t key) { Prefetch(BucketOf(HashOf(key))); }
@@ -80,11 +84,14 @@ class Runs {
   void End(Run& run) {
     run.ended_after_ = opened_;
     run.copies.clear();
+    if (kept_bytes_ + BytesOf(run) > 2 * kMostKeptBytes) run.latest.Release();
+    kept_bytes_ += BytesOf(run);
   }
   // The keys of the runs that owe replies on the link, in order.
   std::vector<uint64_t> KeysOn(LinkId link) const;
   // How many runs it has memory for.
   size_t room() const { return ring_.size(); }
+  size_t kept_bytes() const { return kept_bytes_; }
 
  private:
   static constexpr size_t kLeastRoom = 4;
@@ -100,6 +107,7 @@ class Runs {
   bool Forgotten(const Run& run) const {
     return run.finished() && (!run.answered() || (run.due_ <= opened_at_ && run.ended_after_ != opened_));
   }
+  static size_t BytesOf(const Run& finished) { return sizeof(Run) + finished.latest.size(); }
   // Makes the run at `next_` the newest.
   void Link(Run& run);
   void MakeRoom(Time due);
@@ -113,6 +121,8 @@ class Runs {
   uint64_t oldest_ = 1;
   uint64_t next_ = 1;
   uint64_t opened_ = 0;
+  // Of the finished runs in the ring.
+  size_t kept_bytes_ = 0;
   Time opened_at_ = kLongAgo;
 };
 

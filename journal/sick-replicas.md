@@ -42,7 +42,21 @@ On real processes, the replica that rejects everything now spoils 0 of 1,464 req
 
 **Wrong guess.** We took an answer without items for empty. Simulations that skip scoring have no items, so every host was a suspect. An answer that reports a quality is not empty.
 
-**Not covered.** Only a host's first reply counts, so one whose baseline is sound and whose deeper answers are empty is missed. If most of a pool rejects sound requests, the median is theirs, and nobody is a suspect.
+**Not covered at first.** [Empty deeper answers, and pools that are mostly sick](bugs/empty-deeper-answers-and-sick-majorities-went-unnoticed.md), were missed.
+
+## Health for each product
+
+Records for whole hosts failed in both directions: [one broken model stopped the others](bugs/one-broken-model-stopped-a-hosts-other-products.md), and [a rare product's faults drowned](bugs/a-replica-sick-for-one-product-was-never-noticed.md) among the rest.
+The options that lost were judged by reading, and not built.
+
+| option | why it lost |
+| --- | --- |
+| Keep setting whole hosts aside, and use them as a last way | A product on two hosts would run on one, and overload it, for another product's fault. |
+| Only records for each product | A host that is sick for all of 500 products would spoil two or three requests of each before it was a suspect. It would also keep its share of a cap. |
+| A mark for each product in the market's own tables | Every choice of a host would test it, in sound fleets too. |
+| **Both records, and a copy of the market's view for a product that avoids a host** | Chosen: `matcher/product_health.h`. A sound fleet pays two comparisons a request. A product pays for the copy only while it avoids a host. |
+
+The record for a whole host still ejects one whose replies are mostly faults. That leaves half of its pool, which has the same products.
 
 ## A proxy in front of a cut-off gateway
 

@@ -405,9 +405,9 @@ TEST_F(HostRule, AFailingRankerIsEjectedForLongerEachTimeWhileHalfRemain) {
   Upstream& a = AddPeer();
   Upstream& b = AddPeer();
   for (const Duration length : {30ms, 60ms, 120ms}) {
-    dispatcher_.OnFailure(now_, a);
-    dispatcher_.OnFailure(now_, b);
-    EXPECT_EQ(a.ejected_until, now_ + length);
+    dispatcher_.OnFailure(now_, OpenRequest(), a);
+    dispatcher_.OnFailure(now_, OpenRequest(), b);
+    EXPECT_EQ(a.ejection.until, now_ + length);
     EXPECT_FALSE(b.Ejected(now_));
     Wait(length);
   }
@@ -438,8 +438,8 @@ TEST_F(HostRule, EjectionsGrowOnlyWhileFewAnswersComeBetweenThem) {
   AddPeer();
   const auto ejection_after = [&](int answers) {
     for (; answers > 0; --answers) Answer(host, Request());
-    dispatcher_.OnFailure(now_, host);
-    const Duration length = host.ejected_until - now_;
+    dispatcher_.OnFailure(now_, OpenRequest(), host);
+    const Duration length = host.ejection.until - now_;
     Wait(length);
     Pulse(host);
     return length;
@@ -454,8 +454,8 @@ TEST_F(HostRule, ARequestThatFindsTheOthersCrowdedReadmitsALateHostButNoFailingO
   Upstream& failing = AddPeer();
   for (int others = 0; others < 3; ++others) AddPeer();
   failing.suspect_until = kNever;
-  dispatcher_.OnFailure(now_, late);
-  dispatcher_.OnFailure(now_, failing);
+  dispatcher_.OnFailure(now_, OpenRequest(), late);
+  dispatcher_.OnFailure(now_, OpenRequest(), failing);
   Request();
   EXPECT_TRUE(late.Ejected(now_));
   crowded_ = true;
@@ -568,6 +568,38 @@ TEST_F(HostRule, AHostHasFewCopiesUnreadAndTheRestFollowAsItReads) {
     EXPECT_EQ(b.sent, sent);
   }
   EXPECT_THAT(Sent(), testing::Each(testing::Not(testing::HasSubstr("warn"))));
+}
+
+TEST_F(HostRule, AHedgeThatIsUnderWayIsTheSecondOpinion) {
+  Upstream& a = AddPeer();
+  Upstream& b = AddPeer();
+  const uint64_t id = Request();
+  while (b.sent == 0) {
+    Pulse(a);
+    Wait(1ms);
+  }
+  Sent();
+  EXPECT_TRUE(dispatcher_.AskAnother(now_, *dispatcher_.requests().Find(id), a, /*provisional=*/false));
+  EXPECT_TRUE(Answer(b, id));
+  EXPECT_THAT(Sent(), IsEmpty());
+}
+
+TEST_F(HostRule, ASecondOpinionWaitsForThatToo) {
+  Upstream& a = AddPeer();
+  Upstream& b = AddPeer();
+  b.serving = false;
+  for (int request = 0; request < 50; ++request) Request();
+  b.serving = true;
+  Pulse(a);
+  for (uint64_t id = 1; id <= 50; ++id)
+    EXPECT_TRUE(dispatcher_.AskAnother(now_, *dispatcher_.requests().Find(id), a, /*provisional=*/false))
+        << id;
+  Wait(4ms);
+  EXPECT_EQ(b.sent, 32);
+  Pulse(b);
+  Wait(2ms);
+  EXPECT_EQ(b.sent, 50);
+  EXPECT_THAT(finished_, IsEmpty());
 }
 
 }  // namespace

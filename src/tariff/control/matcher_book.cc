@@ -107,7 +107,8 @@ void MatcherBook::NoteHosts(const wire::CellReport& report, Matcher& matcher) {
       matcher.named.push_back(said.name());
     }
     host = {said, report.matcher()};
-    if (said.state() > wire::HostReport::RESTING) matcher.troubled.push_back(said.name());
+    if (said.state() > wire::HostReport::RESTING || said.ejected_for() != wire::NO_FAULT)
+      matcher.troubled.push_back(said.name());
   }
 }
 

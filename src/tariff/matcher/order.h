@@ -73,9 +73,11 @@ struct Order : OpenRequest {
   Time queued_until = kLongAgo;
   // The gateway has been sent a reply of any kind.
   bool replied = false;
+  // It has been answered with a baseline that has items.
+  bool had_items = false;
   // The hosts whose rankers have failed it, or gave a reply that was set aside for another host's.
   std::vector<std::pair<LinkId, wire::RankerFault>> faults;
-  // The last such reply, which stands if no other comes.
+  // The last such reply, which stands if no other comes, unless its host was known to be sick.
   std::unique_ptr<frame::Kept<frame::Reply>> doubted;
   // From a handoff on: the first host's final reply, which stands unless the second host betters it.
   std::unique_ptr<frame::Kept<frame::Reply>> held;

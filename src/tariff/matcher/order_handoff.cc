@@ -50,7 +50,7 @@ bool Orders::HandOff(Time now, Order& order, const Peer& first, frame::Reply& re
       work.tail->resume().head() >= product->pipeline->splits().heads().size())
     return false;
   const std::optional<Match> match = trader_.ChooseSecond(
-      now, roster_.views(), *product, work, order.due - now - HopMargin(order.due - now),
+      now, roster_.ViewsFor(now, *product), *product, work, order.due - now - HopMargin(order.due - now),
       roster_.pools().PlaceOf(roster_.IdAt(*place)),
       static_cast<int>(std::min<uint32_t>(reply.depth, product->catalog().depth_count() - 1)),
       warm_.Recall(now, order, *product));
@@ -89,7 +89,7 @@ void Orders::OnSecondReply(Time now, Order& order, Peer& host, frame::Reply& rep
   const std::unique_ptr<OpenRequest> closed = dispatcher_.Close(order);
   if (reply.outcome.answer) host.CountAnswer(now);
   // Another host has served this request, so the fault is the ranker's. It would otherwise look idle.
-  if (FaultOf(reply) == wire::FAILURES) dispatcher_.OnFailure(now, host);
+  if (FaultOf(reply) == wire::FAILURES) dispatcher_.OnFailure(now, order, host);
   frame::Reply& held = *order.held;
   held.lane_time = held.lane_time.value_or(Duration{}) + reply.lane_time.value_or(Duration{});
   if (const std::string& warning = reply.tail->warning(); !warning.empty())

@@ -56,7 +56,9 @@ std::optional<Match> Orders::MatchFirst(Time now, Order& order, const ProductVie
   const Duration time_left = TimeForHost(now, order);
   const std::span<const PoolView> all = roster_.views();
   const std::span<const PoolView> prompt =
-      laggards_.Without(now, roster_.pools(), product, order.work.bid.value, order.due - now);
+      roster_.by_product().AvoidsAny(now, order.product)
+          ? roster_.ViewsFor(now, product)
+          : laggards_.Without(now, roster_.pools(), product, order.work.bid.value, order.due - now);
   std::optional<Match> match =
       MatchIn(now, order, prompt.empty() ? all : prompt, product, time_left, affinity);
   if (!match && !prompt.empty()) match = MatchIn(now, order, all, product, time_left, affinity);
@@ -70,8 +72,9 @@ std::optional<Match> Orders::MatchAgain(Time now, const Order& order, const Prod
   for (const bool doubtful : {false, true}) {
     const auto eligible = [&](const Peer& host) {
       return dispatcher_.MayTry(now, order, host) &&
-             (doubtful ||
-              (host.probed_at == kNever && now >= host.suspect_until && !roster_.IsSuspect(host.link)));
+             (doubtful || (host.probed_at == kNever && now >= host.suspect_until &&
+                           !roster_.IsSuspect(order.product, host.link) &&
+                           !roster_.by_product().Avoids(now, order.product, host.link)));
     };
     const std::vector<PoolView> pools = roster_.pools().Only(product, eligible);
     if (const std::optional<Match> match =

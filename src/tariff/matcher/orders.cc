@@ -242,6 +242,7 @@ void Orders::Follow(Time now, Peer& host, frame::Reply& reply) {
   if (reply.outcome.refusal) return OnRefusal(now, order, host, reply);
   const bool served = FaultOf(reply) == wire::NO_FAULT;
   if (dispatcher_.OnAnswer(now, host, reply.id, reply.provisional, served) == nullptr) return;
+  order->had_items = served;
   if (!order->faults.empty()) JudgeFaults(now, *order, host, reply);
   if (order->place) queues_.OnServed(now, order->match.pool, now - order->started);
   order->place.reset();

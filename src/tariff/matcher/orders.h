@@ -88,6 +88,8 @@ class Orders final : private Dispatcher::Hop {
   }
   void Warn(Time now, OpenRequest& request) override { Refuse(now, static_cast<Order&>(request), true); }
   void Finish(Time now, OpenRequest& request) override;
+  bool SetAsideFor(Time now, const OpenRequest& request, Upstream& host,
+                   Dispatcher::Failure failure) override;
 
   void OnPoolsChanged(Time now);
   Sender& SenderOf(Peer& gateway);
@@ -138,8 +140,10 @@ class Orders final : private Dispatcher::Hop {
     const std::optional<frame::Refusal>& refusal = reply.outcome.refusal;
     return refusal && refusal->reason == v1::Refusal::RANKER_FAILED ? wire::FAILURES : wire::NO_FAULT;
   }
-  // Counts a reply for or against its host. Returns whether it has set it aside, and asked another host.
+  // Counts a reply for or against its host. Returns whether it has set it aside, and asked another host. A
+  // sick host's rejection or empty list that nobody can check becomes a refusal.
   bool Doubts(Time now, Order& order, Peer& host, frame::Reply& reply);
+  void Disbelieve(const Order& order, const Peer& host, frame::Reply& reply);
   // For the reply that is passed on. It tells against the hosts that had a fault, unless it has one too.
   void JudgeFaults(Time now, Order& order, const Peer& host, const frame::Reply& reply);
   // The order has been closed.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <vector>
 
 #include "tariff/economy/units.h"
 #include "tariff/matcher/fading.h"
@@ -17,10 +18,25 @@ namespace tariff {
 // for the requests that another host then serves. Each kEjection it is let back in on trial, as a suspect
 // still, until its counts are like its peers'.
 //
-// A host's excess is its faults among its last kReplies or so, less its peers' median and three standard
+// A host's excess is its faults among its last kReplies or so, less its peers' usual share and three standard
 // deviations of that.
 class Outlier {
  public:
+  // A trial costs callers nothing but a hop, so ejections need not grow longer.
+  static constexpr Duration kEjection = std::chrono::seconds(1);
+  // How long a result of UsualAmong stands.
+  static constexpr Duration kUsualLasts = FromMillis(250);
+
+  // The peers' median share of faults. Most of them may be sick, so it is no more than the best one's can be.
+  static float UsualAmong(std::vector<const Outlier*> peers) {
+    if (peers.empty()) return 0;
+    const auto median = peers.begin() + (std::ssize(peers) - 1) / 2;
+    std::ranges::nth_element(peers, median, {}, &Outlier::share);
+    float usual = (*median)->share();
+    for (const Outlier* peer : peers) usual = std::min(usual, peer->HighestShare());
+    return usual;
+  }
+
   // A host's first reply to a request. `usual` is the peers' share of faults.
   void OnReply(Time now, wire::RankerFault fault, float usual) {
     replies_ = replies_ * kKept + 1;
@@ -63,11 +79,11 @@ class Outlier {
   static constexpr float kSuspectExcess = 2;
   static constexpr float kEjectedExcess = 5;
   static constexpr int kProofs = 3;
-  // A trial costs callers nothing but a hop, so ejections need not grow longer.
-  static constexpr Duration kEjection = std::chrono::seconds(1);
   static constexpr Duration kLongestTrial = std::chrono::minutes(1);
   static constexpr Duration kKnownFor = std::chrono::seconds(10);
 
+  // Three standard deviations above its count, which also holds for a count of 0.
+  float HighestShare() const { return (faults_ + 3 * std::sqrt(faults_) + 9) / replies_; }
   float Excess(float usual) const {
     return faults_ - usual * replies_ - 3 * std::sqrt(std::max(usual * (1 - usual), 0.F) * replies_);
   }

@@ -79,6 +79,7 @@ void Roster::Leave(Time now, const Peer& peer) {
   const auto place = places_.extract(peer.link);
   if (!place) return;
   last_member_.Forget();
+  by_product_.OnGone(peer.link);
   Member& member = At(place.mapped());
   member.peer = nullptr;
   market_.Unlink(member.id);
@@ -132,12 +133,19 @@ bool Roster::Unable(Time now, const Member& member) {
 
 bool Roster::HasStandIn(Time now, const Member& member) const {
   if (!capped_ || !TrustsRecord(member)) return false;
-  return std::ranges::any_of(pools_, [&](const Pool& pool) {
-    return std::ranges::any_of(pool.hosts, [&](const Member& other) {
-      return other.peer != nullptr && other.peer->beat.serving() && !other.drained &&
-             !other.ranker.Failing(now);
-    });
-  });
+  absl::flat_hash_set<int> sound_pools;
+  for (const Pool& pool : pools_) {
+    for (const Member& other : pool.hosts) {
+      if (other.peer != nullptr && other.peer->beat.serving() && !other.drained && !other.ranker.Failing(now))
+        sound_pools.insert(market_.PoolOf(other.id));
+    }
+  }
+  const auto is_covered = [&](const ProductView& product) {
+    return product.On(market_.PoolOf(member.id)) == nullptr ||
+           std::ranges::any_of(product.stocks,
+                               [&](const Stock& stock) { return sound_pools.contains(stock.pool); });
+  };
+  return !sound_pools.empty() && std::ranges::all_of(market_.products(), is_covered);
 }
 
 void Roster::Refresh(Time now, Member& member, HostView& host) {

@@ -15,6 +15,7 @@
 #include "tariff/matcher/outlier.h"
 #include "tariff/matcher/pool_needs.h"
 #include "tariff/matcher/pools.h"
+#include "tariff/matcher/product_health.h"
 #include "tariff/matcher/ranker_record.h"
 #include "tariff/matcher/speeds.h"
 #include "tariff/matcher/unread_work.h"
@@ -92,11 +93,19 @@ class Roster {
   void Refresh(Time now, const Peer& peer);
 
   // roster_outliers.cc
-  // Returns whether the host is a suspect, as outlier.h has it.
-  bool OnFirstReply(Time now, LinkId link, wire::RankerFault fault);
-  bool IsSuspect(LinkId link) const;
+  // Returns whether the host is a suspect, as outlier.h has it: as a whole, or for this product.
+  bool CountReply(Time now, ProductId product, LinkId link, wire::RankerFault fault);
+  bool IsSuspect(ProductId product, LinkId link) const;
+  // Whether it is ejected or on trial, in either way.
+  bool IsSick(Time now, ProductId product, LinkId link) const;
   // Another host has served a request on which this one had that fault.
-  void OnServedElsewhere(Time now, LinkId link, wire::RankerFault fault);
+  void OnServedElsewhere(Time now, ProductId product, LinkId link, wire::RankerFault fault);
+  // Keeps this product from a host that has failed or been `late` with it. False if no other product needs
+  // the host.
+  bool SetAsideFor(Time now, const ProductView& product, LinkId link, bool late, Duration patience);
+  // The `views`, without the hosts that this product avoids. They last until the next call.
+  std::span<const PoolView> ViewsFor(Time now, const ProductView& product);
+  const ProductHealth& by_product() const { return by_product_; }
 
   // Null if it has no link.
   Peer* HostAt(Place place) { return At(place).peer; }
@@ -176,7 +185,7 @@ class Roster {
   struct Peers {
     int fit = 0;
     int ejected = 0;
-    // The median share of faults among those that are fit.
+    // The usual share of faults among those that are fit.
     float usual = 0;
   };
 
@@ -197,8 +206,9 @@ class Roster {
   }
   const Use& UseAt(Time now);
   Peers PeersOf(Time now, Place place) const;
-  // The shares of faults of the other fit hosts, in all pools.
-  std::vector<float> SharesBeside(Time now, const Member& member) const;
+  // Of the other fit hosts, in all pools.
+  std::vector<const Outlier*> RecordsBeside(Time now, const Member& member) const;
+  int UsableHolders(const ProductView& product) const;
   Member& At(Place place) { return pools_[place.first].hosts[place.second]; }
   const Member& At(Place place) const { return pools_[place.first].hosts[place.second]; }
   HostView& View(Place place) { return market_.View(At(place).id); }
@@ -213,7 +223,8 @@ class Roster {
     return LeavingAt(place) ? std::min(version, At(place).undrained) : version;
   }
   static bool TrustsRecord(const Member& member);
-  // For a host whose ranker keeps failing: whether its share is better spent by another.
+  // For a host whose ranker keeps failing: whether its share is better spent by others, which have all its
+  // products.
   bool HasStandIn(Time now, const Member& member) const;
   void Refresh(Time now, Place place) { Refresh(now, At(place), View(place)); }
   void Refresh(Time now, Member& member, HostView& host);
@@ -236,6 +247,8 @@ class Roster {
   Time rolled_at_ = kLongAgo;
   std::vector<Pool> pools_;
   Pools market_;
+  ProductHealth by_product_;
+  std::vector<PoolView> product_views_;
   absl::flat_hash_map<LinkId, Place> places_;
   LastFound<LinkId, Member> last_member_;
   // By their ids in `market_`, the places of the hosts that have a link.

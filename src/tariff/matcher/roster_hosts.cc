@@ -126,19 +126,19 @@ wire::HostReport::State Roster::StateOf(Time now, const Member& member) {
 }
 
 void Roster::NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, wire::CellReport& report) {
-  report.set_heeds_unlisted_drains(true);
   report.set_all_hosts(now >= rolled_at_ + kRollPeriod);
   if (report.all_hosts()) rolled_at_ = now;
   const auto name = [&](const std::string& host, wire::HostReport::State state, const Peer* peer,
                         float slower = 0, wire::RankerFault ejected_for = wire::NO_FAULT) {
-    if (!report.all_hosts() && slower == 0 &&
+    if (!report.all_hosts() && slower == 0 && ejected_for == wire::NO_FAULT &&
         (state == wire::HostReport::SERVING || state == wire::HostReport::RESTING))
       return;
     wire::HostReport& entry = *report.add_hosts();
     entry.set_name(host);
     entry.set_state(state);
     entry.set_slower(slower);
-    if (state == wire::HostReport::UNABLE) entry.set_ejected_for(ejected_for);
+    if (state == wire::HostReport::UNABLE || state <= wire::HostReport::RESTING)
+      entry.set_ejected_for(ejected_for);
     if (peer == nullptr) return;
     entry.set_version(Number(peer->version));
     entry.set_process(peer->hello.token());
@@ -149,8 +149,10 @@ void Roster::NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, 
     wire::CellReport::Pool& pool = *report.mutable_pools(index);
     for (const Member& member : pools_[index].hosts) {
       if (!member.own) continue;
+      const wire::RankerFault cause = member.outlier.Cause(now);
       name(member.peer->hello.name(), is_ahead(*member.peer) ? wire::HostReport::AHEAD : StateOf(now, member),
-           member.peer, member.slowness.Outlying(), member.outlier.Cause(now));
+           member.peer, member.slowness.Outlying(),
+           cause != wire::NO_FAULT ? cause : by_product_.Cause(now, member.peer->link));
       const bool usable = !member.attendance.Silent(now) && !member.drained && !Unable(now, member);
       pool.set_usable_hosts(pool.usable_hosts() + (usable ? 1 : 0));
     }

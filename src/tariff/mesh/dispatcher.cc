@@ -196,6 +196,17 @@ bool Dispatcher::HoldCopy(Time now, OpenRequest& request) {
   return held;
 }
 
+bool Dispatcher::HoldAfterError(Time now, OpenRequest& request) {
+  if (kind_ != Peers::kHosts || request.erred == LinkId{} || request.answered() || !MayGo(request))
+    return false;
+  const bool held = std::ranges::any_of(peers_, [&](const Upstream* host) {
+    return host->serving && !host->Ejected(now) && request.On(host->link) == nullptr &&
+           HasCopiesToRead(*host);
+  });
+  if (held) requests_.SetResend(request, now + rhythm_.pulse / kLooksAPulse);
+  return held;
+}
+
 bool Dispatcher::IsBehind(Time now, const Upstream& peer) const {
   return kind_ == Peers::kHosts && peer.sent > peer.read + kFewUnread &&
          std::ranges::any_of(peers_, [&](const Upstream* host) {
@@ -223,14 +234,17 @@ bool Dispatcher::AffordsError(const OpenRequest& request) const {
   return erred == nullptr || error_budget_.Affords(erred->account);
 }
 
-bool Dispatcher::Send(Time now, OpenRequest& request) {
-  if (!request.attempts.empty() || request.due - now < rhythm_.patience) SpendGrace(request);
+bool Dispatcher::MayGo(const OpenRequest& request) const {
   const auto spent = std::ranges::count_if(request.attempts, [&](const Attempt& attempt) {
     return attempt.state != State::kBounced && (attempt.timed_out || Find(attempt.link) != nullptr);
   });
-  const bool may_go =
-      std::cmp_less(spent, kMostAttempts) && request.MayBeSent() && MayRisk(request) && AffordsError(request);
-  Upstream* peer = may_go ? hop_.Choose(now, request) : nullptr;
+  return std::cmp_less(spent, kMostAttempts) && request.MayBeSent() && MayRisk(request) &&
+         AffordsError(request);
+}
+
+bool Dispatcher::Send(Time now, OpenRequest& request) {
+  if (!request.attempts.empty() || request.due - now < rhythm_.patience) SpendGrace(request);
+  Upstream* peer = MayGo(request) ? hop_.Choose(now, request) : nullptr;
   if (peer == nullptr) return false;
   CountCopy(request, *peer);
   SendTo(now, request, *peer);
@@ -373,7 +387,7 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
     if (request.warned || pressed) Warn(now, request);
     return;
   }
-  WaitOrFinish(now, request, may_answer);
+  if (may_answer || !HoldAfterError(now, request)) WaitOrFinish(now, request, may_answer);
 }
 
 void Dispatcher::WaitOrFinish(Time now, OpenRequest& request, bool may_answer) {
@@ -430,7 +444,8 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   if (sent && !IsLossy(request, peer)) BudgetOf(request).Spend();
   const bool has_way = sent || held;
   if (!has_way) requests_.SetResend(request, now + rhythm.pulse);
-  if (sent && !quiet && kind_ == Peers::kHosts && !peer.KeepsAnswering(sent_at)) OnFailure(now, peer);
+  if (sent && !quiet && kind_ == Peers::kHosts && !peer.KeepsAnswering(sent_at))
+    OnFailure(now, request, peer, Failure::kLate);
   // The sender's copy would only add to what the hosts have to read.
   if (!request.warned && (has_way || now < peer.heard_at + rhythm.patience) && IsBehind(now, peer)) return;
   if (!has_way || LeavesLittleTime(now, request) || request.warned) Warn(now, request);
@@ -443,7 +458,7 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   if (erred == nullptr || now < peer.busy_at + kWindow) return;
   error_budget_.OnServed(erred->account);
   // A busy ranker is done at once, so its host would draw what the others have no room for just now.
-  if (kind_ == Peers::kHosts && erred->busy_at >= request.started) OnFailure(now, *erred);
+  if (kind_ == Peers::kHosts && erred->busy_at >= request.started) OnFailure(now, request, *erred);
 }
 
 OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional, bool served) {
@@ -451,7 +466,12 @@ OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool pr
   Attempt* attempt = request != nullptr ? request->On(peer.link) : nullptr;
   if (attempt == nullptr || !attempt->open()) return nullptr;
   if (!provisional) attempt->state = State::kEnded;
-  if (request->answered()) return provisional ? nullptr : request;
+  if (request->answered()) {
+    if (provisional) return nullptr;
+    if (served && request->resent_from != LinkId{} && peer.link != request->winner)
+      OnServedAfterError(now, *request, peer);
+    return request;
+  }
 
   request->winner = peer.link;
   requests_.SetResend(*request, kNever);
@@ -469,7 +489,7 @@ OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool pr
     Upstream* failed = other.failed && other.link != winner.link ? Find(other.link) : nullptr;
     if (failed != nullptr) {
       failed->suspect_until = kNever;
-      OnFailure(now, *failed);
+      OnFailure(now, request, *failed);
     }
     if (&other == &winner || !other.open()) continue;
     other.state = State::kEnded;
@@ -499,7 +519,7 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
   attempt->only_erred = lost && casualties == 0;
   if (lost) OnLost(now, *request, *attempt);
   attempt->failed = kind_ == Peers::kHosts && reason == v1::Refusal::RANKER_FAILED;
-  if (attempt->failed && peer.suspect_until == kNever) OnFailure(now, peer);
+  if (attempt->failed && peer.suspect_until == kNever) OnFailure(now, *request, peer);
   if (attempt->failed) peer.suspect_until = std::max(peer.suspect_until, now + kWindow);
   if (request->answered()) return Finish(now, *request);
   // A bounce says only that there may be a better way.
@@ -525,14 +545,17 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
 
 bool Dispatcher::AskAnother(Time now, OpenRequest& request, Upstream& host, bool provisional) {
   Attempt* attempt = request.On(host.link);
-  if (request.answered() || attempt == nullptr || attempt->state != State::kAwaited) return false;
+  if (attempt == nullptr || !attempt->open()) return false;
   const Attempt before = *attempt;
   attempt->state = State::kEnded;
   attempt->at = now;
   request.erred = host.link;
   ++host.account.errors;
   CountCasualties(request);
-  if (!Send(now, request)) {
+  if (Awaited(request) != nullptr) {
+    // Its hedge is the second opinion.
+    request.erred = {};
+  } else if (!Send(now, request) && !HoldAfterError(now, request)) {
     request.erred = {};
     *attempt = before;
     return false;

@@ -39,6 +39,8 @@ namespace tariff {
 // by its own time. Peers pulse by the policy's, so they are asked for the pulses in between.
 class Dispatcher {
  public:
+  enum class Failure { kOfRanker, kLate };
+
   // What differs from hop to hop. Only Finish may call back.
   class Hop {
    public:
@@ -58,6 +60,11 @@ class Dispatcher {
     virtual void OnLastTry(Time /*now*/, OpenRequest& /*request*/) {}
     // The request has been closed without a final answer.
     virtual void Finish(Time now, OpenRequest& request) = 0;
+    // Keeps only requests like this one from the host, if others need it. False if it is to be ejected.
+    virtual bool SetAsideFor(Time /*now*/, const OpenRequest& /*request*/, Upstream& /*host*/,
+                             Failure /*failure*/) {
+      return false;
+    }
     // Whether all the peers that are in use have long queues.
     virtual bool crowded() const { return false; }
     virtual bool sends_to_matchers() const { return false; }
@@ -92,8 +99,8 @@ class Dispatcher {
   void Probe(Time now, int zone, Duration deadline);
   // Until it answers a probe, and has read all that it was sent.
   void Eject(Time now, Upstream& peer) { Eject(now, peer, rhythm_); }
-  // Ejects a host that has failed or been late, for longer each time, as long as half remain.
-  void OnFailure(Time now, Upstream& peer);
+  // Ejects a host that has failed or been late with the request, as long as half remain.
+  void OnFailure(Time now, const OpenRequest& request, Upstream& peer, Failure failure = Failure::kOfRanker);
 
   // Start, Finish or Close must follow.
   template <class Request>
@@ -107,7 +114,8 @@ class Dispatcher {
   void OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::Reason reason, Refused how,
                  uint32_t casualties = 0);
   // Sends a request that the host has just answered to another host instead, if there is one and the budget
-  // for errors allows. Otherwise nothing changes.
+  // for errors allows. Otherwise nothing changes. After the winner's baseline, only a final answer is passed
+  // on.
   bool AskAnother(Time now, OpenRequest& request, Upstream& host, bool provisional);
   // The router states what its copy may have done, and is still waited for.
   void OnCasualties(const Upstream& router, uint64_t id, uint32_t casualties);
@@ -190,6 +198,8 @@ class Dispatcher {
   bool HasCopiesToRead(const Upstream& peer) const;
   // If every host that could take this copy has, it is tried again shortly.
   bool HoldCopy(Time now, OpenRequest& request);
+  // For a copy after a ranker's error that has found no host: the same, if one that it may try has.
+  bool HoldAfterError(Time now, OpenRequest& request);
   // Whether the host only has much to read, in a cell that still answers.
   bool IsBehind(Time now, const Upstream& peer) const;
   void OnResendTimer(Time now, OpenRequest& request);
@@ -198,6 +208,8 @@ class Dispatcher {
   // The request was sent to this peer after another's error.
   void OnServedAfterError(Time now, const OpenRequest& request, const Upstream& peer);
   void SendTwice(Time now, OpenRequest& request, const Upstream& first);
+  // Whether the request's history allows another attempt.
+  bool MayGo(const OpenRequest& request) const;
   // False if there is no way.
   bool Send(Time now, OpenRequest& request);
   void SendTo(Time now, OpenRequest& request, Upstream& peer);

@@ -10,10 +10,6 @@ namespace {
 
 using State = Attempt::State;
 
-constexpr int kMostDoublings = 6;
-// Failures with this many answers between them are not in a row.
-constexpr uint64_t kAnswersThatClear = 100;
-
 }  // namespace
 
 void Dispatcher::Add(Upstream& peer) {
@@ -70,21 +66,19 @@ void Dispatcher::OnHeard(Time now, Upstream& peer, uint64_t read, Duration trans
   if (back || doubted) hop_.OnHealth(now, peer);
 }
 
-void Dispatcher::OnFailure(Time now, Upstream& peer) {
+void Dispatcher::OnFailure(Time now, const OpenRequest& request, Upstream& peer, Failure failure) {
+  if (peer.Ejected(now) || hop_.SetAsideFor(now, request, peer, failure)) return;
   const auto healthy = std::ranges::count_if(peers_, [&](const Upstream* one) { return !one->Ejected(now); });
-  if (peer.Ejected(now) || 2 * healthy <= std::ssize(peers_) + 1) return;
-  const uint64_t answered = peer.answers - std::exchange(peer.answers_when_ejected, peer.answers);
-  if (now > peer.ejected_until + kWindow || answered >= kAnswersThatClear) peer.failures = 0;
-  peer.ejected_until = now + std::min(rhythm_.patience * (1 << peer.failures), kWindow);
-  peer.failures = std::min(peer.failures + 1, kMostDoublings);
-  review_at_ = std::min(review_at_, peer.ejected_until);
+  if (!Ejection::LeavesHalf(healthy, std::ssize(peers_))) return;
+  peer.ejection.Begin(now, peer.answers, rhythm_.patience);
+  review_at_ = std::min(review_at_, peer.ejection.until);
   hop_.OnHealth(now, peer);
 }
 
 void Dispatcher::Readmit(Time now) {
   for (Upstream* peer : peers_) {
-    if (now >= peer->ejected_until || now < peer->suspect_until) continue;
-    peer->ejected_until = now;
+    if (now >= peer->ejection.until || now < peer->suspect_until) continue;
+    peer->ejection.until = now;
     hop_.OnHealth(now, *peer);
   }
 }
@@ -123,8 +117,8 @@ void Dispatcher::Eject(Time now, Upstream& peer, const Rhythm& by) {
 void Dispatcher::Review(Time now) {
   const Time due = std::exchange(review_at_, kNever);
   for (Upstream* peer : peers_) {
-    if (peer->ejected_until > now) review_at_ = std::min(review_at_, peer->ejected_until);
-    if (peer->ejected_until >= due && peer->ejected_until <= now) hop_.OnHealth(now, *peer);
+    if (peer->ejection.until > now) review_at_ = std::min(review_at_, peer->ejection.until);
+    if (peer->ejection.until >= due && peer->ejection.until <= now) hop_.OnHealth(now, *peer);
     if (now >= peer->overdue_at) {
       peer->overdue_at = kNever;
       Probe(now, peer->zone, deadline_);

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "tariff/mesh/ejection.h"
 #include "tariff/mesh/error_budget.h"
 #include "tariff/mesh/link_clock.h"
 #include "tariff/mesh/role.h"
@@ -66,13 +67,10 @@ struct Upstream {
   // When it timed out. It is ejected until it has read all that it was sent.
   Time silent_since = kNever;
   Time timed_out_at = kLongAgo;  // the last time
-  // Its first answers: how many, when the last few came, and how many there were when it was last ejected.
+  // Its first answers: how many, and when the last few came.
   uint64_t answers = 0;
   std::array<Time, 8> answered_at{};
-  uint64_t answers_when_ejected = 0;
-  // It has failed or been late this often in a row, so it is ejected until then.
-  int failures = 0;
-  Time ejected_until = kLongAgo;
+  Ejection ejection;
   // Its ranker has failed on a request, and it has answered none since. Either may be at fault. Once
   // another has served that request, this is kNever, and further failures need no proof.
   Time suspect_until = kLongAgo;
@@ -90,7 +88,7 @@ struct Upstream {
   }
   Duration lag() const { return std::max(stated_lag + link_lag.get(), trip() - round_trip()); }
   bool silent() const { return silent_since != kNever; }
-  bool Ejected(Time now) const { return silent() || now < ejected_until; }
+  bool Ejected(Time now) const { return silent() || now < ejection.until; }
   void CountAnswer(Time now) { answered_at[answers++ % answered_at.size()] = now; }
   // It has answered several requests since then, so one that it has kept that long says little of it.
   bool KeepsAnswering(Time since) const {

@@ -3,13 +3,11 @@
 #include <algorithm>
 #include <functional>
 #include <iterator>
-#include <list>
 #include <memory>
 #include <set>
 #include <vector>
 
 #include "control/small_fleet.h"
-#include "failures/liar.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -99,37 +97,6 @@ TEST_P(FullFolders, OldOnesDoNotTakeBackAChangeThatWasInForce) {
     if (run_.fleet().folder(node).full) RewindFolders({node}, before);
   }
   Restart(coordinators_);
-  RestartRoutersAndHosts();
-  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0);
-  Mend();
-  ExpectAllServe(0.5);
-}
-
-// Has the last coordinator greet as one of release 0.5.0.
-struct OneOfTheLastRelease {
-  lab::sim::Options With(lab::sim::Options options) {
-    options.parts.coordinator = [this](CoordinatorConfig config, Network& network, Store& store) {
-      const auto greet = [old = config.name == "tiebreaker-coordinator-0"](wire::Message& message) {
-        if (!old || !message.has_hello()) return;
-        message.mutable_hello()->clear_release();
-        message.mutable_hello()->mutable_tip()->set_unix_ms(1);
-      };
-      return MakeCoordinator(std::move(config), networks.emplace_back(network, greet), store);
-    };
-    return options;
-  }
-  std::list<lab::Liar> networks;
-};
-class FullFoldersInAnUpgrade : protected OneOfTheLastRelease, public FullFolders {
- protected:
-  FullFoldersInAnUpgrade() : FullFolders(With(Options())) {}
-};
-INSTANTIATE_TEST_SUITE_P(, FullFoldersInAnUpgrade, testing::Values(0b00111));
-
-// That release passes on a version that its colleagues hold, whether or not they can save it.
-TEST_P(FullFoldersInAnUpgrade, NoNodeServesBelowAVersionThatTheLastReleaseMayHaveReleased) {
-  StoreAnUnsavedChange();
-  engine().Kill(coordinators_.back());
   RestartRoutersAndHosts();
   EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0);
   Mend();

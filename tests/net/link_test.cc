@@ -119,7 +119,7 @@ TEST_F(LinkTest, ALargePayloadPassesARouterEncryptedAndCannotBeChangedThere) {
   EXPECT_EQ(host_.messages[1].SerializeAsString(), sent.SerializeAsString());
 }
 
-// An end that has sent no hello has stated no layout, and is sent messages as release 0.5.0 is.
+// An end that has sent no hello has stated no layout, and is sent messages.
 TEST_F(LinkTest, PayloadsAndCandidatesPassARouterBetweenFramesAndMessages) {
   for (const bool router_reads_frames : {false, true}) {
     const LinkId link = Connect();

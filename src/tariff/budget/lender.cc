@@ -588,7 +588,6 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
   holding.set_closed(closes_by_ != kNever);
   const Scope& own = scopes_[scope];
   holding.set_usable_floor(std::min(own.holder->Floor(now), own.holder->ShareFor(now, own.present)));
-  holding.set_lease_shrinks(true);
   const double most = bequest_.shares[scope].most;
   if (const double brought = std::max(most > 0 ? own.base + most : 0, own.brought.At(now)); brought > 0) {
     holding.mutable_brought()->set_floor(brought);

@@ -12,7 +12,6 @@ void WriteRolls(const wire::CapId& cap, const Rolls& rolls, wire::Rolls& message
     written.set_share(roll.share);
     written.set_per_lane(roll.per_lane);
     written.set_spread(roll.spread);
-    written.set_leases_shrink(true);
     if (!roll.hosts) continue;
     written.set_complete(true);
     for (const auto& [host, lanes] : *roll.hosts) {

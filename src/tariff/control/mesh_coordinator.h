@@ -135,7 +135,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     if (!peer.Is(wire::Hello::COORDINATOR)) return;
     *beat.mutable_tip() = tip();
     beat.set_store(store_.Identity(now));
-    quorum_.FillBeat(peer, IdOf(in_folder_).number, beat);
+    quorum_.FillBeat(IdOf(in_folder_).number, beat);
   }
   Time NextTick() const override { return std::min(NextRound(), leasing_.NextWake()); }
   void OnTick(Time now) override {

@@ -202,13 +202,9 @@ void Quorum::OnSaveFailed(Time now) {
   if (!std::exchange(save_fails_, true)) Announce(now);
 }
 
-void Quorum::FillBeat(const Peer& colleague, Version in_folder, wire::Beat& beat) {
-  // Release 0.5.0 takes a missing number for a save, and soon releases what a colleague merely holds.
-  const bool counts_unsaved = colleague.hello.release() == 0;
-  if (counts_unsaved) earlier_votes_ = std::max(earlier_votes_, mesh_.version());
+void Quorum::FillBeat(Version in_folder, wire::Beat& beat) {
   const bool is_unopened = !mesh_.snapshot() && in_folder != Version{};
-  if (Votes() || is_unopened || counts_unsaved)
-    beat.set_saved_version(Number(mesh_.snapshot() ? saved_ : in_folder));
+  if (Votes() || is_unopened) beat.set_saved_version(Number(mesh_.snapshot() ? saved_ : in_folder));
   if (IsStuck()) beat.set_stuck_version(Number(Kept()));
   beat.set_doubts_folder(DoubtsFolder() && mesh_.snapshot());
   beat.set_last_vote(Number(LastVote()));

@@ -53,7 +53,7 @@ class Quorum {
   // The version to put in the folder, or null. A save is a vote, even after a restart.
   SnapshotPtr Unsaved() const { return !trusted() || saved_ == mesh_.version() ? nullptr : mesh_.snapshot(); }
   // `in_folder` is what the folder held at the start.
-  void FillBeat(const Peer& colleague, Version in_folder, wire::Beat& beat);
+  void FillBeat(Version in_folder, wire::Beat& beat);
   // Any message of another coordinator.
   void OnColleagueMessage(Time now, const Peer& colleague, const wire::Message& message);
   void OnTick(Time now);
@@ -186,8 +186,7 @@ class Quorum {
   Version saved_{};
   Version found_saved_{};
   bool save_fails_ = false;
-  // No predecessor has voted for a higher version, nor has release 0.5.0 taken a beat for such a vote. That
-  // is sure only once `knows_earlier_votes_`.
+  // No predecessor has voted for a higher version. That is sure only once `knows_earlier_votes_`.
   Version earlier_votes_{};
   bool knows_earlier_votes_ = false;
   std::deque<SnapshotPtr> unreleased_;

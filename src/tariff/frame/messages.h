@@ -3,8 +3,8 @@
 #include "absl/functional/function_ref.h"
 #include "tariff/frame/types.h"
 
-// Frames to and from the protocol buffers that release 0.5.0 sends in their place. Tests that talk to a whole
-// role use those too.
+// Frames to and from the protocol buffers that take their place for stock gRPC callers, between
+// layouts, and beyond a frame's limits. Tests that talk to a whole role use those too.
 namespace tariff::frame {
 
 wire::Message ToMessage(AnyConst frame);

@@ -4,7 +4,6 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/frame/messages.h"
-#include "tariff/mesh/earlier_release.h"
 #include "tariff/mesh/host_credential.h"
 #include "tariff/policy/digest.h"
 
@@ -112,14 +111,6 @@ bool MeshRole::RefuseStranger(Time now, LinkId link, uint64_t fleet) {
   return true;
 }
 
-bool MeshRole::RefuseEarlierRelease(Time now, const Peer& peer) {
-  const PeerRelease release = JudgeRelease(self_.kind(), peer.hello, peer.beat);
-  if (release == PeerRelease::kMustGreetAgain) Drop(now, peer.link);
-  if (release == PeerRelease::kTooOld)
-    Refuse(now, peer.link, "it is older than release 0.5.0; upgrade the whole fleet to 0.5.0 first");
-  return release != PeerRelease::kAccepted;
-}
-
 void MeshRole::Forget(Time now, LinkId link) {
   if (callers_.erase(link) > 0) return OnCallerGone(now, link);
   const auto node = links_.extract(link);
@@ -198,7 +189,6 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   if (message.has_beat()) {
     peer.loss = network_.Loss(link);
     peer.beat = message.beat();
-    if (RefuseEarlierRelease(now, peer)) return;
     OnBeat(now, peer);
   }
   if (IsUnheard(peer) ? !message.has_read_request() : IsInAnothersName(now, peer, message)) return;
@@ -229,7 +219,9 @@ void MeshRole::Admit(Time now, Link& link) {
                   absl::StrCat("it speaks protocol ", peer.hello.protocol(), ", and this node ", kProtocol,
                                "; the changelog says how to upgrade"));
   }
-  if (RefuseEarlierRelease(now, peer) || RefuseStranger(now, peer.link, peer.hello.fleet())) return;
+  if (peer.hello.release() < kOldestRelease)
+    return Refuse(now, peer.link, "it is older than release 0.6.0; upgrade the whole fleet to 0.6.0 first");
+  if (RefuseStranger(now, peer.link, peer.hello.fleet())) return;
   if (peer.Is(wire::Hello::HOST) && !Covers(peer.credential, peer.hello))
     return Refuse(now, peer.link, "its certificate is for " + peer.credential.name);
   if (!MayActAs(peer.credential.kind, peer.hello.kind())) return Drop(now, peer.link);

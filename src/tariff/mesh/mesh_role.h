@@ -19,8 +19,9 @@
 namespace tariff {
 
 inline constexpr uint32_t kProtocol = 3;
-// As in `Hello`.
-inline constexpr uint32_t kRelease = 6;
+// As in `Hello`. An older node would drop settings that it cannot read, such as a budget in kilowatts.
+inline constexpr uint32_t kRelease = 7;
+inline constexpr uint32_t kOldestRelease = 6;
 
 // A fleet's identity, as messages show it.
 std::string FleetName(uint64_t fleet);
@@ -257,8 +258,6 @@ class MeshRole : public virtual Role {
   bool KeepsComing(Time now, const std::string& name);
   // Closes the link if `fleet` is known, and is not this node's.
   bool RefuseStranger(Time now, LinkId link, uint64_t fleet);
-  // Returns whether it has closed the link.
-  bool RefuseEarlierRelease(Time now, const Peer& peer);
   void Forget(Time now, LinkId link);
   // Whether it is a report or a holding in a name that this peer may not use.
   bool IsInAnothersName(Time now, const Peer& peer, const wire::Message& message) const;

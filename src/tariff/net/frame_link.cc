@@ -172,10 +172,6 @@ class FrameLink final : public Link, Stream::Handler {
     if (type == kReplyAfterPartsFrame)
       return DeliverFixed(now, static_cast<uint8_t>(frame::Type::kReply), body, /*after_parts=*/true);
     if (type == kNoticeFrame) return OnNotice(now, body);
-    if (type == kPayloadFrame) {
-      payload_ = deframer_.Take(body);
-      return;
-    }
     if (type == kBesideFrame) return OnBeside(now, body);
     if (type == kPartFrame) return OnPart(now, body);
     ++frames_read_;

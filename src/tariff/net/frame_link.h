@@ -16,8 +16,6 @@ inline constexpr size_t kMaxFrameBytes = 16 << 20;
 // have more.
 inline constexpr uint8_t kMessageFrame = 0x10;
 inline constexpr uint8_t kNoticeFrame = 0x13;
-// From release 0.5.0: the payload of the request in the next message.
-inline constexpr uint8_t kPayloadFrame = 0x14;
 // The size of the next work's encrypted payload and candidates, in decimal. Before a fixed frame, a space and
 // the size of the candidates follow. It ends its TLS record, and the bytes follow outside TLS.
 inline constexpr uint8_t kBesideFrame = 0x1a;

@@ -7,7 +7,7 @@
 
 namespace tariff {
 
-// Writes one link's frames in the form that its peer reads. Release 0.5.0 reads only messages.
+// Writes one link's frames in the form that its peer reads. A peer with another layout reads messages.
 class FrameWriter {
  public:
   void SetPeerLayout(uint32_t layout);

@@ -48,10 +48,6 @@ class Deframer {
   absl::Status Feed(
       std::string_view bytes, OnFrame on_frame,
       LookAhead look_ahead = [](std::string_view) { return SIZE_MAX; });
-  // From inside `on_frame`: the body as a string, which is no further copy if the frame was split.
-  std::string Take(std::string_view body) {
-    return body.data() == body_.data() ? std::move(body_) : std::string(body);
-  }
   // The memory that it holds for an unfinished frame.
   size_t held() const { return header_.empty() ? 0 : body_.capacity(); }
   // The body so far of that frame, if it has this type.

@@ -429,6 +429,21 @@ TEST_F(FullDisk, TheMemberLetsAnotherFound) {
   EXPECT_TRUE(members.Says(0, "the disk is full"));
 }
 
+TEST_F(FullDisk, OneOfAPairGoesOnOnceThereIsRoom) {
+  Members members(3);
+  members.Start(0, {"--new"});
+  members.Start(2, {"--new"});
+  CreateOnSmallDisk(members, 1);
+  Client(members.access()).Append("kept");
+  members.Kill(2);
+  ASSERT_TRUE(Eventually([&] { return members.ReportOf(0).holds_all() && members.ReportOf(1).holds_all(); }));
+  Leave(100 << 20);
+  kill(members.EtcdPid(1), SIGKILL);
+  ASSERT_TRUE(members.Says(1, "the disk is full"));
+  std::filesystem::remove(disk_ / "filler");
+  EXPECT_EQ(MarkOf(Client(members.access()).Newest()), "kept");
+}
+
 TEST_F(FullDisk, TheRoomThatAMemberAsksForIncludesTheDatabase) {
   Members members(3);
   members.Start(0, {"--new"});

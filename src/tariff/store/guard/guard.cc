@@ -111,7 +111,11 @@ class Guard {
     if (const std::optional<uint64_t> paired = PairedAt(view_)) paired_at_ = paired;
     if (self_.phase() == Report::VOTING) self_.set_holds_all(paired_at_ && !self_.partner().empty());
     if (view_.in_phase > kOfferLasts) EndOffer();
-    if (self_.quorum()) self_.clear_former_partner();
+    if (self_.quorum()) {
+      self_.clear_former_partner();
+      founder_pair_.reset();
+    }
+    view_.founds_with = founder_pair_ ? founder_pair_->partner : "";
     if (const uint64_t cluster = lookout_.Cluster()) cluster_ = cluster;
     if (auto order = desk_.TakeOrder(); order && !IsVoid(order->recover())) {
       if (MayPair(self_) && !order->recover().without().empty()) found_at_ = now + kRecoveryShown;
@@ -137,8 +141,11 @@ class Guard {
   }
 
   void WatchForRecovery(Time now) {
-    const auto [partner, answered] = lookout_.LastAnswer(self_.partner());
+    const auto [partner, answered] =
+        lookout_.LastAnswer(founder_pair_ ? founder_pair_->partner : self_.partner());
     const bool lapsed = watch_.Lapsed(now, partner, answered);
+    if (founder_pair_ && lapsed) founder_pair_->holds_all = false;
+    if (founder_pair_ && founder_pair_->holds_all && SeesRecovery(view_)) founder_pair_.reset();
     if (self_.holds_all() && (lapsed || SeesRecovery(view_))) {
       const std::string former = lapsed ? self_.partner() : "";
       Unpair();
@@ -312,7 +319,12 @@ class Guard {
     absl::StatusOr<Copy> copy = PlantSeed(options_, self_.founding(), seed, lock_);
     if (!copy.ok()) return copy.status();
     running_ = *std::move(copy);
-    if (self_.holds_all()) completion_ = Completion{cluster_};
+    if (self_.holds_all()) {
+      completion_ = Completion{cluster_};
+      founder_pair_ = {self_.partner(), true};
+    } else if (!self_.former_partner().empty() && order_.recover().has_keeps()) {
+      founder_pair_ = {self_.former_partner(), false};
+    }
     Unpair();
     SetOrder({}, kNever);
     Enter(Report::VOTING);
@@ -398,8 +410,14 @@ class Guard {
     fatal_.Update(copies.status());
     if (!copies.ok()) return;
     copies_ = *std::move(copies);
+    const std::optional<Pair> pair = std::exchange(founder_pair_, std::nullopt);
+    const bool pair_stands = stopped && pair && HadNoLeader(*stopped);
     if (doubt_ends_ == kNever) DeleteOutdone(copies_);
     if (stopped && self_.holds_all() && !HoldsAll(*stopped)) Unpair();
+    if (pair_stands) {
+      self_.set_holds_all(pair->holds_all);
+      *(pair->holds_all ? self_.mutable_partner() : self_.mutable_former_partner()) = pair->partner;
+    }
     self_.clear_founding();
     self_.clear_member_id();
     Describe();
@@ -408,6 +426,12 @@ class Guard {
   bool HoldsAll(const Copy& stopped) const {
     return paired_at_ && !copies_.empty() && copies_.back().folder == stopped.folder &&
            copies_.back().sound() && KeepsMembershipAfter(stopped.data(), *paired_at_);
+  }
+
+  // A pair's generation commits nothing without an entry in both logs.
+  bool HadNoLeader(const Copy& stopped) const {
+    const auto copy = std::ranges::find(copies_, stopped.folder, &Copy::folder);
+    return copy != copies_.end() && copy->sound() && Rank(copy->position) == Rank(copy->founding.origin());
   }
 
   void Unpair() {
@@ -490,6 +514,12 @@ class Guard {
   std::optional<Time> caught_up_at_;
   // The last PairedAt of this identity.
   std::optional<uint64_t> paired_at_;
+  // What it knew as it began a generation with its partner alone, until that has had a quorum.
+  struct Pair {
+    std::string partner;
+    bool holds_all = false;
+  };
+  std::optional<Pair> founder_pair_;
   // When it last knew that the other two were in no recovery.
   PartnerWatch watch_;
   Time found_at_ = kLongAgo;

@@ -318,6 +318,11 @@ Action DecideRunning(const View& view) {
         view.in_phase > kUnclaimedLearner) {
       return {Action::kStop, "the others have taken this member's seat"};
     }
+    if (const Report* partner = FindPeer(view, view.founds_with);
+        partner != nullptr && partner->phase() == Report::WAITING && Inviter(view, *partner) == nullptr &&
+        view.in_phase > kSettle) {
+      return {Action::kStop, view.founds_with + " has not taken the new generation; stopping to try again"};
+    }
     if (view.stalled > TimeToElect(view)) {
       return {Action::kStop, "every guard is here and there is no quorum; stopping to compare logs"};
     }

@@ -59,6 +59,8 @@ struct View {
   Duration learner_age{};
   // A member whose guard has ended, or has long been silent. May be empty.
   std::string gone;
+  // The partner with which alone it has begun its generation, until that has had a quorum. May be empty.
+  std::string founds_with;
   Duration election_timeout = std::chrono::seconds(1);
 };
 

@@ -1,22 +1,55 @@
 // The store and a coordinator's folder go back together, while the others that saved a change are away.
 #include <algorithm>
+#include <deque>
 #include <iterator>
 #include <memory>
 #include <set>
 #include <vector>
 
 #include "control/small_fleet.h"
+#include "failures/known.h"
+#include "failures/liar.h"
 #include "tariff/mesh/mesh_role.h"
+#include "tariff/policy/lineage.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {
 
 using testing::HasSubstr;
 
+// Coordinators that start are told of the `revoked_`. Those in `mute_` send their beats, and no version.
+struct Tampering {
+  struct Link final : lab::Liar {
+    Link(Network& network, std::function<bool()> is_mute)
+        : Liar(network, [](wire::Message&) {}), mute(std::move(is_mute)) {}
+    void SendState(LinkId link, const SnapshotPtr& snapshot) override {
+      if (!mute()) Liar::SendState(link, snapshot);
+    }
+    std::function<bool()> mute;
+  };
+
+  lab::sim::Options With(lab::sim::Options options) {
+    options.parts.coordinator = [this](CoordinatorConfig config, Network& network, Store& store) {
+      config.revoked = revoked_;
+      // As a server does, it dials no revoked one.
+      config.peers.resize(config.peers.size() - revoked_.size());
+      const auto is_mute = [this, name = config.name] { return mute_.contains(name); };
+      Network& used = is_mute() ? links_.emplace_back(network, is_mute) : network;
+      return MakeCoordinator(std::move(config), used, store);
+    };
+    return options;
+  }
+
+  std::vector<std::string> revoked_;
+  std::set<std::string> mute_;
+  std::deque<Link> links_;
+};
+
 // Of the five coordinators, two miss a cut, two save it and go away, and one saves it and forgets it.
-class OldFolders : public SmallFleet {
+class OldFolders : protected Tampering, public SmallFleet {
  protected:
-  OldFolders() {
+  OldFolders() : SmallFleet("", With(Options())) {
     for (const NodeId node : coordinators_) run_.fleet().folder(node).lasts = true;
     SetBudget(0.9);
     RunFor(5s);
@@ -115,13 +148,47 @@ TEST_P(OldFolderAndOldStore, StillWaitAfterAnotherRestart) {
   ExpectAllWait();
 }
 
-TEST_P(OldFolderAndOldStore, GoOnOnceTheLostNamesStartWithEmptyFolders) {
+TEST_P(OldFolderAndOldStore, WaitBesideEmptyFoldersUntilTheOperatorGivesThemUp) {
   for (const NodeId node : holders_) run_.fleet().folder(node).saved = nullptr;
   Restart(holders_);
   RunFor(5s);
+  ExpectAllWait();
+  const Version stored = store().newest()->version();
+  EXPECT_THAT(FormatStatus(StatusAt(laggards_[0])),
+              testing::AllOf(HasSubstr(NameOf(holders_[0]) + " was empty"),
+                             HasSubstr("run `tariff policy restore " + std::to_string(Number(stored)))));
+  ASSERT_TRUE(RestoreCopy(stored).has_changed());
   EXPECT_NE(SetBudget(0.6), 0);
   RunFor(8s);
   ExpectAllServe(0.6);
+}
+
+TEST_P(OldFolderAndOldStore, WaitBesideDamagedFoldersUntilOneCanBeRead) {
+  for (const NodeId node : holders_) run_.fleet().folder(node).damaged = true;
+  Restart(holders_);
+  RunFor(5s);
+  ExpectAllWait();
+  EXPECT_THAT(FormatStatus(StatusAt(laggards_[0])), HasSubstr(NameOf(holders_[0]) + " is damaged"));
+  for (const NodeId node : holders_) run_.fleet().folder(node).damaged = false;
+  RunFor(15s);
+  EXPECT_GT(store().newest()->version(), cut_);
+  ExpectAllServe(0.5);
+}
+
+// As on a link that carries beats, and stalls at anything larger.
+TEST_P(OldFolderAndOldStore, WaitForHoldersWhoseVersionsDoNotArrive) {
+  Cut([this](NodeId a, NodeId b) {
+    return std::ranges::count(holders_, a) > 0 && !Is(b, Kind::kCoordinator);
+  });
+  for (const NodeId node : holders_) mute_.insert(NameOf(node));
+  Restart(holders_);
+  RunFor(5s);
+  ExpectAllWait();
+  mute_.clear();
+  Heal();
+  Restart(holders_);
+  RunFor(15s);
+  ExpectAllServe(0.5);
 }
 
 TEST_P(OldFolderAndOldStore, GoOnAfterTheOperatorsRestore) {
@@ -187,6 +254,94 @@ TEST_F(OldFolders, RunningHostsServeOnWhileCoordinatorsWait) {
   EXPECT_TRUE(StatusAt(forgetful_).hears_too_few());
   EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
   EXPECT_GT(Metric(Kind::kHost, "tariff_host_allowance"), 0);
+}
+
+TEST_F(OldFolders, AnEmptyOneBesideAStoreThatHasRunAllAlongNeedsNoOperator) {
+  for (const NodeId node : coordinators_) run_.fleet().folder(node).saved = nullptr;
+  Restart(coordinators_);
+  RunFor(3s);
+  EXPECT_NE(SetBudget(0.6), 0);
+}
+
+// All coordinators are down, and `tariff store recover` has just run.
+class Recovery : public OldFolders {
+ protected:
+  Recovery() {
+    for (const NodeId node : coordinators_) engine().Kill(node);
+    const wire::State& last = store().newest()->state();
+    wire::State state = RestoredState(last, recovered_);
+    EnterInHistory(state, "store", "recovered");
+    CarryLineage(last, state);
+    state.mutable_lineage()->set_recovery(true);
+    store().Restore(Snapshot::Make(state).value());
+  }
+  // Its new generation shows no sign of the operator's order.
+  void RestartTheStoreAgain() { store().Rewind(store().versions().size()); }
+  void ExpectItGoesOn() {
+    RunFor(5s);
+    EXPECT_GT(SetBudget(0.6), Number(recovered_));
+    RebootHosts();
+    ExpectAllServe(0.6);
+  }
+
+  const Version recovered_{uint64_t{1} << 40};
+  const std::vector<NodeId> left_ = {laggards_[0], laggards_[1], forgetful_};
+};
+
+TEST_F(Recovery, IsTakenUpBesideEmptyFoldersThoughOthersAreGone) {
+  for (const NodeId node : laggards_) run_.fleet().folder(node).saved = nullptr;
+  Restart(left_);
+  ExpectItGoesOn();
+}
+
+TEST_F(Recovery, IsTakenUpAfterARestartOfEverything) {
+  RestartTheStoreAgain();
+  Restart(coordinators_);
+  ExpectItGoesOn();
+}
+
+TEST_F(Recovery, WaitsAfterARestartForOneThatIsGoneAndNamesTheCommand) {
+  RestartTheStoreAgain();
+  Restart(left_);
+  RunFor(5s);
+  EXPECT_EQ(store().newest()->version(), recovered_);
+  EXPECT_THAT(StatusAt(forgetful_).store_awaits(),
+              HasSubstr("run `tariff policy restore " + std::to_string(Number(recovered_))));
+  ASSERT_TRUE(RestoreCopy(recovered_).has_changed());
+  ExpectItGoesOn();
+}
+
+TEST_F(Recovery, WaitsForNoMemberThatIsRevoked) {
+  RestartTheStoreAgain();
+  for (const NodeId node : holders_) revoked_.push_back(NameOf(node));
+  Restart(left_);
+  ExpectItGoesOn();
+}
+
+// In both, all that runs is just as it was at an earlier time, at which the fleet had to go on.
+using KnownBugOfSnapshots = OldFolders;
+
+TEST_F(KnownBugOfSnapshots, AStoreThatGoesBackWithItsMemoryVouchesForAnOldFolder) {
+  CutWithoutTheLaggards();
+  for (const NodeId node : holders_) engine().Kill(node);
+  std::vector<NodeId> restarted = {forgetful_};
+  for (const Kind kind : {Kind::kGateway, Kind::kMatcher, Kind::kHost})
+    std::ranges::copy(All(kind), std::back_inserter(restarted));
+  for (const NodeId node : restarted) engine().Kill(node);
+  RewindFolders({forgetful_}, old_disk_);
+  store().RewindWithMemory(old_disk_);
+  Heal();
+  Restart(restarted);
+  RunFor(5s);
+  KNOWN_TO_FAIL(EXPECT_EQ(SetBudget(0.7), 0));
+}
+
+TEST_F(KnownBugOfSnapshots, AChangeThatNoDiskOrMemoryHasIsGoneUnnoticed) {
+  CutWithoutTheLaggards();
+  RewindFolders(holders_, old_disk_);
+  GoBack(coordinators_);
+  KNOWN_TO_FAIL(
+      EXPECT_TRUE(StatusAt(forgetful_).store_behind() || Metric(Kind::kHost, "tariff_serving") == 0));
 }
 
 // Any coordinator pauses, is cut off, or restarts with any folder that it has had, and the store goes back to

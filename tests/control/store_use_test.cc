@@ -44,6 +44,7 @@ class LoneCoordinator : public testing::Test, public Network, public Store {
   }
   void SendState(LinkId /*link*/, const SnapshotPtr& snapshot) override { offered_ = snapshot->version(); }
   void Close(LinkId link) override { closed_.push_back(link); }
+  Time ReceivedAt(LinkId /*link*/) const override { return std::min(now_, bytes_end_); }
   void Read(Callback<absl::StatusOr<SnapshotPtr>> done) override { reads_.push_back(std::move(done)); }
   void Probe(Callback<absl::StatusOr<SnapshotPtr>> done) override {
     ++probes_;
@@ -106,6 +107,8 @@ class LoneCoordinator : public testing::Test, public Network, public Store {
 
   wire::Policy policy_;
   Time now_;
+  // Until then, parts of a message arrive on every link.
+  Time bytes_end_ = kLongAgo;
   std::unique_ptr<Coordinator> coordinator_;
   std::vector<wire::Message> sent_;
   std::vector<LinkId> closed_;
@@ -115,6 +118,16 @@ class LoneCoordinator : public testing::Test, public Network, public Store {
   std::vector<Write> writes_;
   Callback<SnapshotPtr> watcher_;
 };
+
+TEST_F(LoneCoordinator, KeepsALinkWhileAColleaguesVersionIsStillArriving) {
+  coordinator_->Start(now_);
+  Connect(Credential::Kind::kCoordinator, wire::Hello::COORDINATOR, 9, kFleet);
+  bytes_end_ = now_ + 5 * kDeadAfter;
+  RunWith(At(5), 5 * kDeadAfter);
+  EXPECT_TRUE(closed_.empty());
+  RunWith(At(5), 2 * kDeadAfter);
+  EXPECT_EQ(closed_, std::vector{kLink});
+}
 
 TEST_F(LoneCoordinator, AnswersAReadRequestOnlyFromALaterReadAndSendsTheStateFirst) {
   coordinator_->Start(now_);

@@ -5,20 +5,40 @@
 #include <vector>
 
 #include "control/small_fleet.h"
-#include "failures/known.h"
 #include "tariff/policy/lineage.h"
 
 namespace tariff {
 namespace {
 
+// What the first store keeps beside its versions.
+struct Tombstone {
+  Version moved_at{};
+  // The first store answers no coordinator that has moved.
+  bool out_of_reach = false;
+};
+
 // A second store. It borrows the first one's delays and faults.
 class OtherStore final : public Store {
  public:
   // With `newest` null, it is the first store.
-  OtherStore(Store& first, SnapshotPtr* newest, uint64_t identity)
-      : first_(first), newest_(newest), identity_(identity) {}
+  OtherStore(Store& first, SnapshotPtr* newest, uint64_t identity, Tombstone& tombstone)
+      : first_(first), newest_(newest), identity_(identity), tombstone_(tombstone) {}
 
   uint64_t identity() const override { return identity_; }
+  Generation generation() const override {
+    if (newest_ != nullptr) return {};
+    return {.id = 1, .complete = tombstone_.moved_at == Version{}, .moved_at = tombstone_.moved_at};
+  }
+  void MarkComplete(uint64_t /*generation*/) override { tombstone_.moved_at = {}; }
+  std::vector<std::string> members() const override { return {newest_ == nullptr ? "first" : "second"}; }
+  void MarkFormer(const std::vector<std::string>& /*members*/, uint64_t /*fleet*/, Version moved_at,
+                  Callback<absl::Status> done) override {
+    Read([=, this](Time now, const absl::StatusOr<SnapshotPtr>& /*read*/) {
+      if (tombstone_.out_of_reach) return done(now, absl::UnavailableError("first: no answer"));
+      tombstone_.moved_at = moved_at;
+      done(now, absl::OkStatus());
+    });
+  }
   void Read(Callback<absl::StatusOr<SnapshotPtr>> done) override {
     first_.Read([this, done = std::move(done)](Time now, const absl::StatusOr<SnapshotPtr>& read) {
       done(now, read.ok() && newest_ != nullptr ? *newest_ : read);
@@ -46,13 +66,14 @@ class OtherStore final : public Store {
   Store& first_;
   SnapshotPtr* newest_;
   uint64_t identity_;
+  Tombstone& tombstone_;
 };
 
 struct Stores {
   lab::sim::Options With(lab::sim::Options options) {
     options.parts.coordinator = [this](CoordinatorConfig config, Network& network, Store& first) {
       OtherStore& store =
-          clients.emplace_back(first, moving ? &second : nullptr, moving && told_apart ? 2 : 1);
+          clients.emplace_back(first, moving ? &second : nullptr, moving && told_apart ? 2 : 1, tombstone);
       std::unique_ptr<Coordinator> made = MakeCoordinator(std::move(config), network, store);
       client_of[made.get()] = &store;
       return made;
@@ -63,6 +84,7 @@ struct Stores {
   std::deque<OtherStore> clients;
   std::map<const Role*, OtherStore*> client_of;
   SnapshotPtr second;
+  Tombstone tombstone;
   // Coordinators that start get the second.
   bool moving = false;
   bool told_apart = true;
@@ -173,25 +195,61 @@ TEST_P(TwoStores, AMoveWaitsForACoordinatorThatIsCutOff) {
   EXPECT_NE(SetBudget(0.5), 0);
 }
 
-using KnownBugOfMoves = TwoStores;
-INSTANTIATE_TEST_SUITE_P(, KnownBugOfMoves, testing::Values(1));
+class Moves : public TwoStores {
+ protected:
+  void MoveAll() {
+    for (const NodeId node : coordinators_) {
+      Restart({node});
+      RunFor(2s);
+    }
+  }
+  // So many machines return with their flags and folders of before the move, while the others are away.
+  void MoveAndGoBack(std::ptrdiff_t count) {
+    MoveAll();
+    ASSERT_NE(SetBudget(0.5), 0);
+    for (const Kind kind : {Kind::kCoordinator, Kind::kGateway, Kind::kMatcher, Kind::kHost}) {
+      for (const NodeId node : All(kind)) engine().Kill(node);
+    }
+    const std::vector<NodeId> old(coordinators_.begin(), coordinators_.begin() + count);
+    RewindFolders(old, store().versions().size());
+    moving = false;
+    Restart(old);
+    RunFor(5s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, Moves, testing::Values(1));
 
-// Most machines return with their flags and folders of before the move, while the others are away.
-TEST_P(KnownBugOfMoves, AFormerStoreThatRunsOnVouchesForOldFolders) {
-  for (const NodeId node : coordinators_) {
-    Restart({node});
-    RunFor(2s);
-  }
-  ASSERT_NE(SetBudget(0.5), 0);
-  for (const Kind kind : {Kind::kCoordinator, Kind::kGateway, Kind::kMatcher, Kind::kHost}) {
-    for (const NodeId node : All(kind)) engine().Kill(node);
-  }
-  const std::vector<NodeId> old(coordinators_.begin(), coordinators_.begin() + 3);
-  RewindFolders(old, store().versions().size());
-  moving = false;
-  Restart(old);
-  RunFor(5s);
-  KNOWN_TO_FAIL(EXPECT_EQ(SetBudget(0.7), 0));
+TEST_P(Moves, AFormerStoreThatRunsOnVouchesForNoOldFolder) {
+  MoveAndGoBack(3);
+  EXPECT_EQ(SetBudget(0.7), 0);
+}
+
+TEST_P(Moves, NotEvenForAllOfThemUntilTheOperatorSaysSo) {
+  MoveAndGoBack(std::ssize(coordinators_));
+  EXPECT_THAT(StatusAt(coordinators_[0]).majority_awaits(), testing::HasSubstr("has moved to another store"));
+  const Version stored = store().newest()->version();
+  ASSERT_TRUE(RestoreCopy(stored).has_changed());
+  EXPECT_NE(SetBudget(0.7), 0);
+}
+
+TEST_P(Moves, WaitForTheFormerStore) {
+  tombstone.out_of_reach = true;
+  MoveAll();
+  RunFor(3s);
+  EXPECT_EQ(second, nullptr);
+  EXPECT_THAT(
+      StatusAt(coordinators_[0]).store_awaits(),
+      testing::AllOf(testing::HasSubstr("first: no answer"), testing::HasSubstr("tariff policy restore")));
+  tombstone.out_of_reach = false;
+  RunFor(3s);
+  EXPECT_NE(SetBudget(0.5), 0);
+}
+
+TEST_P(Moves, OrForTheOperator) {
+  tombstone.out_of_reach = true;
+  MoveAll();
+  ASSERT_TRUE(RestoreCopy(store().newest()->version()).has_changed());
+  EXPECT_NE(SetBudget(0.5), 0);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 """The store and a coordinator's folder go back together, while the other holder of a change is away."""
 
+import re
 import shutil
 from contextlib import closing
 from pathlib import Path
@@ -87,3 +88,42 @@ def test_a_recovery_lets_restarted_coordinators_go_on_without_a_lost_site(tmp_pa
         wait_for(lambda: "cannot reach the store" in fleet.run("status", "--timeout", 2).stderr, "the cause")
         wait_for(lambda: fleet.run("store", "recover", "--accept-loss").returncode == 0, "the recovery")
         fleet.tariff("budget", 0.5, "--timeout", 60)
+
+
+def test_a_damaged_folder_is_no_consent_and_status_names_the_way_on(tmp_path: Path) -> None:
+    with closing(Three(tmp_path, members=1)) as fleet:
+        wait_for(lambda: list((tmp_path / "c2").glob("*.fleet")), "the third's first save")
+        fleet.stop("s0", "c0", "c1", "c2")
+        file = next((tmp_path / "c2").glob("*.version"))
+        file.write_bytes(damaged := file.read_bytes()[:-1])
+        fleet.start_member(0)
+        fleet.start_coordinators(0, 1, 2)
+        advice = "c2 is damaged.* run `tariff (policy restore [^`]*)`"
+        command = wait_for(lambda: re.search(advice, fleet.run("status").stdout), "the wait")[1]
+        assert fleet.run("price", "set", 0.02, "--timeout", 1).returncode == 4
+        assert file.read_bytes() == damaged
+        fleet.tariff(*command.split(), "--timeout", 60)
+        fleet.tariff("budget", 0.5, "--timeout", 60)
+        wait_for(lambda: file.with_suffix(".damaged").exists(), "the damaged file to be kept")
+
+
+def test_a_move_leaves_a_store_that_vouches_for_no_old_folder(tmp_path: Path) -> None:
+    with closing(Three(tmp_path, members=1)) as fleet:
+        fleet.await_complete()
+        fleet.stop("c0", "c1", "c2")
+        for name in "c0", "c1":
+            shutil.copytree(tmp_path / name, tmp_path / f"old-{name}")
+        former, fleet.store = fleet.store, f"{fleet.ip}:7440"
+        place = ["--listen", fleet.store, "--members", fleet.store, "--data", tmp_path / "new"]
+        fleet.start("new", "store", "run", *place, "--new")
+        fleet.start_coordinators(0, 1, 2)
+        fleet.tariff("budget", 0.5, "--timeout", 60)
+
+        fleet.stop("c0", "c1", "c2")
+        for name in "c0", "c1":
+            shutil.rmtree(tmp_path / name)
+            (tmp_path / f"old-{name}").rename(tmp_path / name)
+        fleet.store = former
+        fleet.start_coordinators(0, 1)
+        wait_for(lambda: "has moved to another store" in fleet.run("status").stdout, "the wait")
+        assert fleet.run("price", "set", 0.02, "--timeout", 2).returncode == 4

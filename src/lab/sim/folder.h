@@ -18,6 +18,8 @@ struct Folder {
   Duration flush = FromMillis(2);
   // It takes no writes.
   bool full = false;
+  // What it holds cannot be read, until the next save.
+  bool damaged = false;
   bool lasts = true;
 };
 

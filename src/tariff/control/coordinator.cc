@@ -4,6 +4,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/change.h"
 #include "tariff/control/mesh_coordinator.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 constexpr Duration kStall = FromMillis(700);
 // At a start, the store has this long to say which fleet this is, before a colleague may.
 constexpr Duration kStoreFirst = FromMillis(500);
+// A folder that is empty or cannot be read may be mounted or mended at any time.
+constexpr Duration kReadFolderAgain = FromMillis(1000);
 constexpr size_t kMostDoubts = 32;
 
 wire::Hello HelloOf(const CoordinatorConfig& config) {
@@ -33,16 +36,18 @@ MeshCoordinator::MeshCoordinator(CoordinatorConfig config, Network& network, Sto
           {[this](Time now, uint64_t identity) { return quorum_.CheckShared(now, identity); },
            [this](Time now, const SnapshotPtr& first) { TakeUpSaved(now, first); },
            [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); },
+           [this](Time now) { OnStoreRead(now); },
            [this](Time now) {
-             quorum_.OnCompleteStore(now);
+             quorum_.OnLossAccepted(now);
              Save();
            },
            [this] { return quorum_.released(); }, [this](Time now) { return TimeOfDay(now).latest_ms(); }}),
-      quorum_(*this, network),
+      quorum_(*this, network, config_),
       learning_(*this, store, config_.name, config_.learning),
       desk_(config_, network, store, store_, quorum_, learning_, reports_),
       ahead_(store_),
-      refill_(config_, *this, store_, quorum_, reports_),
+      former_(store),
+      refill_(config_, *this, store_, quorum_, reports_, former_),
       tenure_(*this, store_, quorum_),
       post_(*this),
       rolls_(*this, quorum_, Random::Mix(ProcessSeed(network.notary(), config_.seed))),
@@ -52,6 +57,12 @@ MeshCoordinator::MeshCoordinator(CoordinatorConfig config, Network& network, Sto
     doubts_.emplace_back(now, std::move(assurance));
     quorum_.PollForItself(now);
   });
+}
+
+void MeshCoordinator::OnStoreRead(Time now) {
+  using enum Quorum::StoreWord;
+  quorum_.OnStoreRead(now, store_.complete() ? kComplete : store_.IsFormer() ? kFormer : kDoubted);
+  if (store_.complete()) Save();
 }
 
 void MeshCoordinator::AssureStore() {
@@ -166,15 +177,17 @@ void MeshCoordinator::OnReadRequest(Time now, LinkId link, const wire::ReadReque
 void MeshCoordinator::OnVersion(Time now) {
   if (!store_.known() && version() > Version{1}) first_version_at_ = now;
   store_.Know(snapshot());
+  if (config_.on_version) config_.on_version(snapshot());
   refill_.OnVersion();
   election_.OnVersion(now, *snapshot());
   const uint64_t change = snapshot()->state().change().version();
   if (std::exchange(change_version_, change) != change) changed_at_ = now;
-  // The folder may be that of a former fleet.
-  if (in_folder_ && in_folder_->state().fleet() != self().fleet() && !config_.load(self().fleet()))
-    quorum_.Start(started_at_, Quorum::Folder::kEmpty);
-  if (in_folder_ && in_folder_->state().fleet() == self().fleet())
+  if (in_folder_ && in_folder_->state().fleet() == self().fleet()) {
     quorum_.NoteFolder(in_folder_->version(), /*adopted=*/IdOf(in_folder_) == IdOf(snapshot()));
+  } else if (in_folder_ || (quorum_.folder_is_unknown() && folder_read_at_ == kLongAgo)) {
+    // The folder's last fleet may be a former one, or the folder may not have known which that was.
+    ReadFolderAgain(now);
+  }
   in_folder_ = nullptr;
   if (changed_at_ == now && ChangeMayIdleLanes(now)) tick_at_ = now;
   stages_.Adopt(snapshot());
@@ -198,6 +211,8 @@ void MeshCoordinator::DoRound(Time now) {
   // Whoever may have to write must know at once that it cannot.
   store_.SetProbers(HearsPlanner(now) ? quorum_.others() + 1 : 1);
   store_.Tick(now);
+  if (snapshot() && quorum_.folder_is_unknown() && now >= folder_read_at_ + kReadFolderAgain)
+    ReadFolderAgain(now);
   TakeOffer(now);
   TakeUpSavedForRouters(now);
   Save();
@@ -236,7 +251,7 @@ void MeshCoordinator::DoRound(Time now) {
     tenure_.Claim(*next);
     rolls_.Sign(now, *next);
     writing_ = true;
-    return store_.Replace(now, *std::move(next), [this](Time, const absl::Status&) { writing_ = false; });
+    return Replace(now, *std::move(next), [this](Time, const absl::Status&) { writing_ = false; });
   }
   // A version that cannot be released would only hold up the nodes that catch up from the store.
   if (!snapshot() || !CanWrite(now)) return;
@@ -247,6 +262,12 @@ void MeshCoordinator::DoRound(Time now) {
   if (std::optional<wire::State> next = lost_hosts_.Propose(now))
     return Write(now, version(), *std::move(next));
   Govern(now);
+}
+
+// A restore may be a move too. An operator has ordered it, so it does not wait for the tombstone.
+void MeshCoordinator::Replace(Time now, wire::State next, Store::Callback<absl::Status> done) {
+  if (snapshot() && !store_.EverMatched()) former_.Leave(now, snapshot()->state(), Version{next.version()});
+  store_.Replace(now, std::move(next), std::move(done));
 }
 
 void MeshCoordinator::OnPeerState(Time now, SnapshotPtr state) {
@@ -277,10 +298,26 @@ void MeshCoordinator::TakeUpSavedForRouters(Time now) {
   if (std::ranges::any_of(peers(), follows_it)) store_.BeforeFirst(now, nullptr);
 }
 
+// The folder counts only once the coordinator's version has all of its changes, since beats state that one.
+void MeshCoordinator::ReadFolderAgain(Time now) {
+  folder_read_at_ = now;
+  const absl::StatusOr<SnapshotPtr> held = config_.load(self().fleet());
+  const SnapshotPtr saved = held.value_or(nullptr);
+  if (!saved || !SurelyLacks(snapshot()->state(), TipOf(saved->state())))
+    return quorum_.SetFolder(FolderWith(held));
+  quorum_.SetFolder(Quorum::Folder::kDamaged);
+  if (!offered_) offered_ = saved;
+}
+
 // It then acts as if it had never been restarted.
 void MeshCoordinator::TakeUpSaved(Time now, const SnapshotPtr& first) {
-  const SnapshotPtr saved = config_.load(first ? std::optional(first->state().fleet()) : std::nullopt);
-  if (saved && (!first || SurelyLacks(first->state(), TipOf(saved->state())))) Adopt(now, saved);
+  const SnapshotPtr saved =
+      config_.load(first ? std::optional(first->state().fleet()) : std::nullopt).value_or(nullptr);
+  if (!saved) return;
+  // No node takes a bare restore, and one without a version is not heard.
+  if (!first || SurelyLacks(first->state(), TipOf(saved->state())) ||
+      (IsBareRestore(first->state()) && AccountsFor(*first, *saved)))
+    Adopt(now, saved);
 }
 
 void MeshCoordinator::TakeOffer(Time now) {

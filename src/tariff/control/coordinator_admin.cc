@@ -36,7 +36,7 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
   const auto fail = [&](const absl::Status& why) { desk_.Respond(link, request.tag(), FailedResponse(why)); };
   if (absl::Status allowed = MayAsk(caller, request); !allowed.ok()) return fail(allowed);
   if (draining_) return fail(absl::UnavailableError("the coordinator is shutting down"));
-  if (absl::Status started = refill_.CheckCanStart(); !started.ok()) return fail(started);
+  if (absl::Status started = refill_.CheckCanStart(now); !started.ok()) return fail(started);
   if (request.has_status()) {
     if (!snapshot()) {
       const char* why =
@@ -115,7 +115,7 @@ void MeshCoordinator::Restore(Time now, LinkId link, const std::string& author,
     rolls_.Sign(now, *next);
   }
   const Version restored{next->version()};
-  store_.Replace(now, *std::move(next), [=, this](Time, const absl::Status& stored) {
+  Replace(now, *std::move(next), [=, this](Time, const absl::Status& stored) {
     if (stored.ok() && !store_.complete()) store_.MarkComplete();
     if (stored.ok()) return acknowledge(restored);
     fail(absl::UnavailableError(absl::StrCat("the store did not confirm the restore: ", stored.message())));

@@ -77,6 +77,10 @@ void LearningDesk::Lead(Time now, bool reaches_store) {
   Learner::Share(now, learners);
 }
 
+void LearningDesk::Reload() {
+  for (ProductDesk* desk : desks_) desk->Reload();
+}
+
 uint64_t LearningDesk::ModelNumber(std::string_view product) const {
   const ProductDesk* desk = Find(product);
   return desk != nullptr ? desk->model_number() : 0;

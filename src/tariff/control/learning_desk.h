@@ -26,6 +26,8 @@ class LearningDesk {
   void Tick(Time now, bool reaches_store);
   // `to` may be null.
   void PassUp(Time now, const Peer* to);
+  // The store's models have changed behind the planner's back.
+  void Reload();
   // The number of the product's newest model that it has, which a store has held.
   uint64_t ModelNumber(std::string_view product) const;
   // That of `status.product()`.

@@ -41,6 +41,22 @@ size_t Members::size() const {
   return listed ? listed->size() : static_cast<size_t>(mesh_.self().peers_size()) + 1;
 }
 
+bool Members::HoldsOfOthers(const Names& names, Test passes) const {
+  return std::ranges::all_of(names, [&](const auto& member) {
+    return member.first == mesh_.self().name() || std::ranges::count(revoked_, member.first) > 0 ||
+           passes(member.first);
+  });
+}
+
+bool Members::HoldsOfAll(Test passes) const {
+  return (AreNamed() || Listed()) && HoldsOfOthers(Current(), passes);
+}
+
+bool Members::HoldsOfAllListed(Test passes) const {
+  const std::optional<Names> listed = Listed();
+  return listed && HoldsOfOthers(*listed, passes) && HoldsOfAll(passes);
+}
+
 void Members::FillBeat(wire::Beat& beat) const {
   // A forgotten list must not ask for all others to leave.
   if (!AreNamed() || mesh_.self().peers().empty()) return;

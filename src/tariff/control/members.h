@@ -3,7 +3,9 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -19,7 +21,9 @@ class Members {
   // By name, the latest beats of the colleagues that are heard.
   using Beats = std::map<std::string, const wire::Beat*>;
 
-  explicit Members(const MeshRole& mesh) : mesh_(mesh) {}
+  // The `revoked` count toward the majority until they are removed, but nobody waits to hear them.
+  Members(const MeshRole& mesh, std::vector<std::string> revoked)
+      : mesh_(mesh), revoked_(std::move(revoked)) {}
 
   // `peer` may be the coordinator itself, since all may be given the same list.
   void OnMet(const Peer& peer);
@@ -32,6 +36,12 @@ class Members {
   bool Has(const std::string& name) const { return !AreNamed() || named().contains(name); }
   size_t size() const;
   size_t Majority() const { return size() / 2 + 1; }
+
+  using Test = absl::FunctionRef<bool(const std::string&)>;
+  // Whether all members are known, and each other one passes.
+  bool HoldsOfAll(Test passes) const;
+  // A store that has gone back may name the members of long ago, so this asks the same of its own list.
+  bool HoldsOfAllListed(Test passes) const;
 
   // Says how its list differs from the members.
   void FillBeat(wire::Beat& beat) const;
@@ -49,8 +59,10 @@ class Members {
     return mesh_.snapshot()->state().coordinators();
   }
   Names Answered() const;
+  bool HoldsOfOthers(const Names& names, Test passes) const;
 
   const MeshRole& mesh_;
+  std::vector<std::string> revoked_;
   std::map<std::string, Met> by_address_;
 };
 

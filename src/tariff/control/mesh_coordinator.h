@@ -35,10 +35,10 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void Start(Time now) override {
     started_at_ = ticked_at_ = tick_at_ = now;
     Restart(now);
-    in_folder_ = config_.load(std::nullopt);
+    const absl::StatusOr<SnapshotPtr> held = config_.load(std::nullopt);
+    in_folder_ = held.value_or(nullptr);
     KeepLinks(now, config_.peers);
-    using enum Quorum::Folder;
-    quorum_.Start(now, config_.KnowsFleetIsNew() ? kTrusted : in_folder_ ? kMayBeOld : kEmpty);
+    quorum_.Start(now, config_.KnowsFleetIsNew() ? Quorum::Folder::kTrusted : FolderWith(held));
     // With a vote it would help to store a version that it cannot save, and reads would wait for that.
     if (in_folder_ && config_.folder_fails) quorum_.OnSaveFailed(now);
     store_.Start(now);
@@ -54,6 +54,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
                ? "takes no change: " + quorum_.Shortfall(ticked_at_)
                : "";
   }
+  void ReloadModels() override { learning_.Reload(); }
   void Drain(Time now) override {
     draining_ = true;
     SendBeats(now);
@@ -167,6 +168,13 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   }
   void Save();
   void AssureStore();
+  static Quorum::Folder FolderWith(const absl::StatusOr<SnapshotPtr>& held) {
+    using enum Quorum::Folder;
+    return !held.ok() ? kDamaged : *held ? kMayBeOld : kEmpty;
+  }
+  void ReadFolderAgain(Time now);
+  void OnStoreRead(Time now);
+  void Replace(Time now, wire::State next, Store::Callback<absl::Status> done);
   void TakeUpSavedForRouters(Time now);
   void TakeUpSaved(Time now, const SnapshotPtr& first);
   void TakeOffer(Time now);
@@ -224,6 +232,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   ReportBook reports_;
   OperatorDesk desk_;
   RoutersAhead ahead_;
+  FormerStore former_;
   Refill refill_;
   LostHosts lost_hosts_{*this, reports_};
   Tenure tenure_;
@@ -248,6 +257,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   wire::CellReport parsed_;  // kept for its memory
   // What its folder held at the start, until it has a version.
   SnapshotPtr in_folder_;
+  Time folder_read_at_ = kLongAgo;
   // The store's questions and when each came, until a poll that began after it has ended.
   std::deque<std::pair<Time, Store::Assurance>> doubts_;
   // A colleague's state, until it may be adopted.

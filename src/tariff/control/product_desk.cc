@@ -88,7 +88,7 @@ void ProductDesk::Lead(Time now, Turn& turn) {
   if (now < store_free_at_) return;
   const bool past_break =
       Number(mesh_.version()) >= Number(std::exchange(last_version_, mesh_.version())) + kLostVersions;
-  if (!turn.reaches_store || past_break) stored_.reset();
+  if (std::exchange(stale_, false) || !turn.reaches_store || past_break) stored_.reset();
   if (!turn.reaches_store) return;
   if (!stored_ && turn.loads-- > 0) Load();
   if (!stored_) return;

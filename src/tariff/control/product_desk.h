@@ -35,6 +35,7 @@ class ProductDesk {
   // Each tick does one of these two, by whether this node is the planner.
   void Lead(Time now, Turn& turn);
   void PassUp(Time now, const Peer* to);
+  void Reload() { stale_ = true; }
   // The number of the newest model that it has, which a store has held.
   uint64_t model_number() const { return model_.number(); }
   void Describe(Time now, wire::FleetStatus& status) const;
@@ -77,6 +78,8 @@ class ProductDesk {
   // After a restore, nodes may hold higher numbers than the store.
   uint64_t highest_ = 0;
   Time store_free_at_ = kLongAgo;
+  // The store may have models that `stored_` lacks, or that a read under way will lack.
+  bool stale_ = false;
 };
 
 }  // namespace tariff

@@ -61,15 +61,16 @@ bool Quorum::CanRelease(Time now) const {
 
 bool Quorum::CanRestore(Time now) const {
   const auto can_save = [](const wire::Beat& word) {
-    return word.has_saved_version() || word.doubts_folder();
+    return word.has_saved_version() || word.doubts_folder() || word.folder_fault() != wire::Beat::NO_FAULT;
   };
-  return Count(Words(now), Votes() || DoubtsFolder(), can_save) >= members_.Majority();
+  return Count(Words(now), !save_fails_, can_save) >= members_.Majority();
 }
 
 bool Quorum::HasAllThatMembersHold(Time now, Time since) const {
   const Members::Beats words = Words(now);
-  return mesh_.snapshot() && HoldsNewest(now, since, mesh_.version(), *mesh_.snapshot()) == Assent::kAll &&
-         HoldsOfAll([&](const std::string& member) { return words.contains(member); });
+  return mesh_.snapshot() && (trusted() || !store_is_former_) &&
+         HoldsNewest(now, since, mesh_.version(), *mesh_.snapshot()) == Assent::kAll &&
+         members_.HoldsOfAllListed([&](const std::string& member) { return words.contains(member); });
 }
 
 bool Quorum::CanPoll(Time now) const {
@@ -104,33 +105,47 @@ Version Quorum::LastVote() const {
   return save_fails_ && knows_earlier_votes_ && caught_up() ? std::max(earlier_votes_, saved_) : Version{};
 }
 
+std::vector<std::string> Quorum::WithFault(Time now, wire::Beat::FolderFault fault) const {
+  std::vector<std::string> names;
+  if (members_.Has(name()) && OwnFault() == fault) names.push_back(name());
+  for (const auto& [colleague, word] : Words(now)) {
+    if (members_.Has(colleague) && word->folder_fault() == fault) names.push_back(colleague);
+  }
+  return names;
+}
+
 std::string Quorum::Shortfall(Time now) const {
   const Members::Beats words = Words(now);
   std::vector<std::string> silent;
   std::vector<std::string> doubting;
   std::vector<std::string> voteless;
   for (const auto& [member, region] : members_.Current()) {
-    if (member != name() && !words.contains(member)) {
+    const bool own = member == name();
+    if (!own && !words.contains(member)) {
       silent.push_back(member);
-    } else if (member == name() ? !Votes() : !words.at(member)->has_saved_version()) {
-      const bool doubts = member == name() ? DoubtsFolder() : words.at(member)->doubts_folder();
+    } else if ((own ? !Votes() : !words.at(member)->has_saved_version()) &&
+               (own ? OwnFault() : words.at(member)->folder_fault()) == wire::Beat::NO_FAULT) {
+      const bool doubts = own ? DoubtsFolder() : words.at(member)->doubts_folder();
       (doubts ? doubting : voteless).push_back(member);
     }
   }
+  const std::vector<std::string> empty = WithFault(now, wire::Beat::EMPTY);
+  const std::vector<std::string> damaged = WithFault(now, wire::Beat::DAMAGED);
   std::string text = absl::StrCat("a change needs ", members_.Majority(), " of the fleet's ", members_.size(),
                                   " coordinators to save it");
-  if (!members_.Has(name())) absl::StrAppend(&text, "; ", name(), " is not one of them");
-  if (!silent.empty()) {
-    absl::StrAppend(&text, "; ", name(), " does not hear ", absl::StrJoin(silent, ", "),
-                    " (check --peers, and start a lost one again under its name)");
-  }
-  if (!doubting.empty()) {
-    absl::StrAppend(&text, "; ", absl::StrJoin(doubting, ", "),
-                    " restarted, and must hear the others, since the store may have gone back too");
-  }
-  if (!voteless.empty()) {
-    absl::StrAppend(&text, "; the folder of ", absl::StrJoin(voteless, ", "),
-                    " takes no writes, or was empty and has yet to catch up");
+  const auto tell = [&](const std::string& before, const std::vector<std::string>& names, const char* after) {
+    if (!names.empty()) absl::StrAppend(&text, "; ", before, absl::StrJoin(names, ", "), after);
+  };
+  if (!members_.Has(name())) tell("", {name()}, " is not one of them");
+  if (store_is_former_ && !trusted()) text += "; the fleet has moved to another store (check --store)";
+  tell(name() + " does not hear ", silent, " (check --peers, and start a lost one again under its name)");
+  tell("", doubting, " restarted, and must hear the others, since the store may have gone back too");
+  tell("the folder of ", empty, " was empty and has yet to catch up");
+  tell("the folder of ", damaged, " is damaged or cannot be read (see its log)");
+  tell("the folder of ", voteless, " takes no writes");
+  if (mesh_.snapshot() && doubting.size() + empty.size() + damaged.size() > 0 && CanRestore(now)) {
+    absl::StrAppend(&text, "; to go on without any change that is missing, run ",
+                    CommandToKeep(mesh_.snapshot()->state()));
   }
   return text;
 }
@@ -144,7 +159,13 @@ Quorum::Assent Quorum::HoldsNewest(Time now, Time since, Version newest, const S
   const auto assents = [&](const wire::Beat& word) {
     return word.echo_us() >= Stamp(since) && !IsUnopened(word);
   };
-  if (Count(words, true, assents) >= members_.size()) return Assent::kAll;
+  Showings shown;
+  for (const auto& [colleague, word] : words) {
+    if (assents(*word)) shown.Note(colleague, word->folder_fault(), word->vouches());
+  }
+  if (members_.HoldsOfAll([&](const std::string& member) { return shown.Has(member); }) &&
+      WithOwn(shown).ShowEveryVote(members_, kept))
+    return Assent::kAll;
   const auto vouches = [&](const wire::Beat& word) { return assents(word) && word.vouches(); };
   return Count(words, caught_up(), vouches) >= members_.Majority() ? Assent::kMajority : Assent::kFew;
 }
@@ -175,21 +196,34 @@ absl::Status Quorum::CheckShared(Time now, uint64_t store) const {
 }
 
 bool Quorum::AllUse(Time now, uint64_t store) const {
-  return Count(Words(now), true, [&](const wire::Beat& word) { return word.store() == store; }) >=
-         members_.size();
+  const Members::Beats words = Words(now);
+  return members_.HoldsOfAll([&](const std::string& member) {
+    return words.contains(member) && words.at(member)->store() == store;
+  });
 }
 
 void Quorum::OnVersion(Time now) {
   if (unreleased_.size() == kMostUnreleased) unreleased_.pop_front();
   unreleased_.push_back(mesh_.snapshot());
-  TrustIfAllAreHeard();
+  TrustIfSure();
   Announce(now);
 }
 
-void Quorum::OnCompleteStore(Time now) {
-  if (folder_ != Folder::kMayBeOld) return;
-  folder_ = Folder::kTrusted;
-  if (mesh_.snapshot()) Announce(now);
+void Quorum::SetFolder(Folder folder) {
+  folder_ = folder;
+  TrustIfSure();
+}
+
+void Quorum::OnStoreRead(Time now, StoreWord word) {
+  store_was_complete_ = store_was_complete_ || word == StoreWord::kComplete;
+  store_is_former_ = word == StoreWord::kFormer;
+  if (trusted()) return;
+  TrustIfSure();
+  if (trusted() && mesh_.snapshot()) Announce(now);
+}
+
+void Quorum::OnLossAccepted(Time now) {
+  if (std::exchange(folder_, Folder::kTrusted) != Folder::kTrusted) Announce(now);
 }
 
 void Quorum::OnSaved(Time now, Version version) {
@@ -207,6 +241,7 @@ void Quorum::FillBeat(Version in_folder, wire::Beat& beat) {
   if (Votes() || is_unopened) beat.set_saved_version(Number(mesh_.snapshot() ? saved_ : in_folder));
   if (IsStuck()) beat.set_stuck_version(Number(Kept()));
   beat.set_doubts_folder(DoubtsFolder() && mesh_.snapshot());
+  beat.set_folder_fault(OwnFault());
   beat.set_last_vote(Number(LastVote()));
   members_.FillBeat(beat);
 }
@@ -218,30 +253,38 @@ void Quorum::Announce(Time now) {
   Release(now);
 }
 
-void Quorum::NoteHeard(Time now, const Peer& colleague) {
-  const wire::Beat& beat = colleague.beat;
-  if (IsUnopened(beat)) return;
-  const Time first = first_heard_.try_emplace(colleague.hello.name(), now).first->second;
-  // A version that stays higher is of another history, and has by then become a rival to the store's.
-  if (Version{beat.version()} <= mesh_.version() || now >= first + kWordLasts)
-    heard_.insert(colleague.hello.name());
-  TrustIfAllAreHeard();
+wire::Beat::FolderFault Quorum::OwnFault() const {
+  if (folder_ == Folder::kDamaged) return wire::Beat::DAMAGED;
+  return folder_ == Folder::kEmpty && !accepts_loss_ ? wire::Beat::EMPTY : wire::Beat::NO_FAULT;
 }
 
-// Only a version says who the members are.
-void Quorum::TrustIfAllAreHeard() {
-  if (!trusted() && mesh_.snapshot() && HasHeardAll()) folder_ = Folder::kTrusted;
+Showings Quorum::WithOwn(Showings showings) const {
+  showings.Note(name(), OwnFault(), caught_up());
+  return showings;
+}
+
+// One with a version that this coordinator lacks is heard only once that has come, or has been given up.
+void Quorum::NoteHeard(const Peer& colleague) {
+  const wire::Beat& beat = colleague.beat;
+  if (IsUnopened(beat) || Version{beat.version()} > mesh_.version() ||
+      (mesh_.snapshot() && !Replaces(mesh_.snapshot()->state(), beat.tip())))
+    return;
+  heard_.Note(colleague.hello.name(), beat.folder_fault(), beat.vouches());
+  TrustIfSure();
+}
+
+void Quorum::TrustIfSure() {
+  // Only a version says who the members are.
+  if ((folder_ == Folder::kMayBeOld && store_was_complete_) ||
+      (!trusted() && mesh_.snapshot() && HasHeardAll()))
+    folder_ = Folder::kTrusted;
 }
 
 bool Quorum::HasHeardAll() const {
-  return HoldsOfAll([&](const std::string& member) { return heard_.contains(member); });
-}
-
-bool Quorum::HoldsOfAll(absl::FunctionRef<bool(const std::string&)> is_heard) const {
-  const auto passes = [&](const auto& member) { return member.first == name() || is_heard(member.first); };
-  // A store that has gone back may name the members of long ago, so its own list counts too.
-  const std::optional<Members::Names> listed = members_.Listed();
-  return listed && std::ranges::all_of(*listed, passes) && std::ranges::all_of(members_.Current(), passes);
+  const auto is_heard = [&](const std::string& member) { return heard_.Has(member); };
+  if (store_is_former_ || !members_.HoldsOfAllListed(is_heard)) return false;
+  return !mesh_.snapshot() || store_was_complete_ ||
+         WithOwn(heard_).ShowEveryVote(members_, *mesh_.snapshot());
 }
 
 // A colleague's number may be of another history. Its last change must be one of this coordinator's, and no
@@ -336,7 +379,7 @@ void Quorum::OnColleagueMessage(Time now, const Peer& colleague, const wire::Mes
   if (message.has_beat()) members_.OnMet(colleague);
   if (colleague.hello.name() == name()) return;
   if (message.has_beat()) {
-    if (!trusted()) NoteHeard(now, colleague);
+    if (!trusted()) NoteHeard(colleague);
     Release(now);
   } else if (message.has_read_request() && caught_up()) {
     wire::Message reply;

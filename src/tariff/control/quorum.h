@@ -10,7 +10,9 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "tariff/control/coordinator.h"
 #include "tariff/control/members.h"
+#include "tariff/control/showings.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -19,10 +21,10 @@ namespace tariff {
 // members have saved it in their folders. So a *poll* of a majority finds every version that a router or host
 // ever had, even while the store is down or has gone back. model/README.md has the argument.
 //
-// A folder may be old or empty, and so lack a vote that it has cast. A coordinator that starts therefore
-// casts no new vote until it has polled a majority of the others, or has heard every member. If its folder
-// has a version, a read of a *complete* store (mesh/store.h) is enough. It answers polls once it has also
-// caught up.
+// A folder may be old, empty or damaged, and so lack a vote that it has cast. A coordinator that starts
+// therefore casts no new vote until it has polled a majority of the others, or holds what every member has
+// shown it (showings.h), or an operator has given up the rest. If its folder has a version, a read of a
+// *complete* store (mesh/store.h) is enough. It answers polls once it has also caught up.
 //
 // While most folders take no writes, nothing more is released. Reads then get the released version, once a
 // majority have said that they have voted for no later one.
@@ -32,15 +34,24 @@ class Quorum {
   static constexpr Duration kWordLasts = std::chrono::seconds(1);
 
   // `mesh` is the coordinator.
-  Quorum(MeshRole& mesh, Network& network) : mesh_(mesh), network_(network), members_(mesh) {}
+  Quorum(MeshRole& mesh, Network& network, const CoordinatorConfig& config)
+      : mesh_(mesh), network_(network), members_(mesh, config.revoked), accepts_loss_(config.accepts_loss) {}
 
-  enum class Folder { kEmpty, kMayBeOld, kTrusted };
+  enum class Folder { kEmpty, kDamaged, kMayBeOld, kTrusted };
   void Start(Time now, Folder folder) {
     started_at_ = now;
     folder_ = folder;
   }
-  // A read has found the store complete.
-  void OnCompleteStore(Time now);
+  // It has read its folder again, for the fleet of its version.
+  void SetFolder(Folder folder);
+  bool folder_is_unknown() const { return folder_ == Folder::kEmpty || folder_ == Folder::kDamaged; }
+  // What a read has found the store to be. The fleet has left a former one for another.
+  enum class StoreWord { kDoubted, kComplete, kFormer };
+  void OnStoreRead(Time now, StoreWord word);
+  // Since this process began, an operator has given up whatever the stored version lacks.
+  void OnLossAccepted(Time now);
+  // The members, itself included, that it knows to have a folder with this fault.
+  std::vector<std::string> WithFault(Time now, wire::Beat::FolderFault fault) const;
   // What its folder held at the start, and whether that is the coordinator's first version.
   void NoteFolder(Version held, bool adopted) {
     earlier_votes_ = held;
@@ -73,7 +84,7 @@ class Quorum {
   bool HearsMajority(Time now) const;
   bool CanRelease(Time now) const;
   bool CanPoll(Time now) const;
-  // Whether it could release an operator's restore, which makes the store complete.
+  // Whether it could release an operator's restore, which ends every doubt of a folder.
   bool CanRestore(Time now) const;
   // Whether every member, and each that it lists, has said since then that it has no more than this one.
   bool HasAllThatMembersHold(Time now, Time since) const;
@@ -144,12 +155,12 @@ class Quorum {
   size_t Count(const Members::Beats& words, bool itself, BeatTest passes) const;
   bool trusted() const { return folder_ == Folder::kTrusted; }
   bool Votes() const { return !save_fails_ && (trusted() || HasHeardAll()); }
-  bool DoubtsFolder() const { return folder_ == Folder::kMayBeOld && !save_fails_; }
-  // Whether `is_heard` holds of every other member, and of each that it lists.
-  bool HoldsOfAll(absl::FunctionRef<bool(const std::string&)> is_heard) const;
-  void NoteHeard(Time now, const Peer& colleague);
+  bool DoubtsFolder() const { return !trusted() && OwnFault() == wire::Beat::NO_FAULT && !save_fails_; }
+  wire::Beat::FolderFault OwnFault() const;
+  Showings WithOwn(Showings showings) const;
+  void NoteHeard(const Peer& colleague);
   bool HasHeardAll() const;
-  void TrustIfAllAreHeard();
+  void TrustIfSure();
   bool HasSaved(const wire::Beat& word, const Snapshot& version) const;
   void Announce(Time now);
   void Release(Time now);
@@ -171,14 +182,16 @@ class Quorum {
   MeshRole& mesh_;
   Network& network_;
   Members members_;
+  bool accepts_loss_;
   Time started_at_;
   bool read_store_ = false;
   bool polled_ = false;
   Folder folder_ = Folder::kTrusted;
-  // Until that is trusted: when each colleague first spoke with its folder open, and those whose version it
-  // has weighed since.
-  std::map<std::string, Time> first_heard_;
-  std::set<std::string> heard_;
+  // Until that is trusted: the colleagues that have stated a version which the coordinator's covers.
+  Showings heard_;
+  // Some read has found the store complete, and the last one a former store.
+  bool store_was_complete_ = false;
+  bool store_is_former_ = false;
 
   SnapshotPtr released_;
   Time released_at_ = kNever;

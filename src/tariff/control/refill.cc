@@ -26,11 +26,6 @@ std::string Describe(const wire::State& copy) {
                       copy.change().summary(), ")");
 }
 
-std::string CommandToKeep(const wire::State& copy) {
-  return absl::StrCat("`tariff policy restore ", copy.version(), " --history ", HistoryName(TipOf(copy)),
-                      "`");
-}
-
 std::string Choice(const std::string& coordinator, const wire::State& own, const wire::State& other) {
   return absl::StrCat("it has since taken other changes. ", coordinator, " has ", Describe(own),
                       ", and the other history has ", Describe(other),
@@ -48,11 +43,14 @@ Version Refill::Highest() const {
 
 // The store may only have lost its disks, and any colleague may be the last to hold the policy. One that has
 // yet to start looks just like one behind a firewall.
-bool Refill::MayStartFleet() const {
+bool Refill::MayStartFleet(Time now) const {
   if (config_.KnowsFleetIsNew()) return true;
+  if (!quorum_.WithFault(now, wire::Beat::DAMAGED).empty()) return false;
   std::set<std::string_view> others;
   for (const Peer* peer : mesh_.coordinators()) {
-    if (peer->version != Version{} || peer->beat.saved_version() != 0) return false;
+    if (peer->version != Version{} || peer->beat.saved_version() != 0 ||
+        peer->beat.folder_fault() == wire::Beat::DAMAGED)
+      return false;
     // Only a beat tells of its folder.
     if (peer->hello.name() != config_.name && peer->beat.ByteSizeLong() > 0)
       others.insert(peer->hello.name());
@@ -74,7 +72,7 @@ const std::string* Refill::SilentColleague() const {
 // Whatever is written now replaces what the others hold, so it must be the newest that they have.
 bool Refill::HasSeenTheNewest(Time now, const Snapshot& kept) const {
   // The store's own version is weighed too, so this replaces no more than an operator's change would.
-  if (store_.LacksOnlyRival()) return quorum_.CanRelease(now);
+  if (store_.LacksOnlyRival() && quorum_.CanRelease(now)) return true;
   // A member that is left on a former store would go on answering reads from that.
   if (!store_.EverMatched() && !quorum_.AllUse(now, store_.Identity(now))) return false;
   using Assent = Quorum::Assent;
@@ -186,7 +184,8 @@ Refill::Claims Refill::Histories(Time now, Claims claims) const {
 
 absl::StatusOr<const wire::State*> Refill::Find(Time now, const Request& request,
                                                 const Claims& claims) const {
-  if (!mesh_.snapshot() || !store_.Reachable(now) || store_.BareRestore() || !quorum_.CanRestore(now))
+  const bool will_be_taken_up = store_.BareRestore() && (store_.complete() || quorum_.CanRelease(now));
+  if (!mesh_.snapshot() || !store_.Reachable(now) || will_be_taken_up || !quorum_.CanRestore(now))
     return absl::UnavailableError(
         "a restore needs the store, and a majority of the coordinators with a version");
   // Plans may have followed since the operator looked.
@@ -259,6 +258,7 @@ absl::StatusOr<wire::State> Refill::Restore(Time now, const wire::FleetTime& tim
   wire::State state = WithPolicy(present, copy.policy());
   *state.mutable_change() = copy.change();
   CarryLineage(copy, state);
+  state.mutable_lineage()->clear_recovery();
   EnterInHistory(state, author,
                  absl::StrCat("restored from version ", copy.version(), "; changes that it lacks are lost"));
   state.mutable_change()->set_unix_ms(std::max<int64_t>(request.unix_ms(), 1));
@@ -286,8 +286,14 @@ SnapshotPtr Refill::OtherHistory() const {
 }
 
 std::string Refill::Awaited() const {
-  if (store_.BareRestore())
-    return "it has been restored, and a majority of the coordinators must hear each other to take that up";
+  if (const SnapshotPtr restored = store_.BareRestore()) {
+    std::string text =
+        "it has been restored, and a majority of the coordinators must hear each other to take that up";
+    if (store_.complete()) return text;
+    return absl::StrCat(text,
+                        ". It has restarted since, so if one is gone for good or has lost its folder, run ",
+                        CommandToKeep(restored->state()));
+  }
   if (const SnapshotPtr other = OtherHistory())
     return Choice(config_.name, mesh_.snapshot()->state(), other->state());
   if (AwaitsChoice()) {
@@ -299,13 +305,16 @@ std::string Refill::Awaited() const {
   }
   if (!mesh_.snapshot() || !store_.Behind()) return "";
   return absl::StrCat(
-      "it is refilled once the coordinators that may hold a later change are heard. If they are gone for "
-      "good, run ",
+      !former_.trouble().empty()
+          ? "it is refilled once the former store has been told of the move (" + former_.trouble() +
+                "). If that is gone for good, run "
+          : "it is refilled once the coordinators that may hold a later change have shown their folders. If "
+            "those are gone for good, run ",
       CommandToKeep(mesh_.snapshot()->state()));
 }
 
-std::optional<wire::State> Refill::First() const {
-  if (!MayStartFleet()) return std::nullopt;
+std::optional<wire::State> Refill::First(Time now) const {
+  if (!MayStartFleet(now)) return std::nullopt;
   if (!config_.first_policy) {
     if (config_.on_no_policy) config_.on_no_policy();
     return std::nullopt;
@@ -327,7 +336,10 @@ std::optional<wire::State> Refill::TakenUp(Time now, const wire::FleetTime& time
       quorum_.HoldsNewest(now, store_.behind_since(), mesh_.version(), *present) >= Quorum::Assent::kMajority;
   // These coordinators know the fleet only from its routers, if at all, so its members may all be gone.
   const bool all_new = !present || (!store_.GaveAVersion() && quorum_.AllAreBlank(now));
-  const bool may_write = quorum_.CanRelease(now) || (present && all_new);
+  // The order to recover covers the folders too, while the store shows that it has not gone back to it.
+  const bool is_ordered =
+      restored.state().lineage().recovery() && store_.complete() && quorum_.CanRestore(now);
+  const bool may_write = quorum_.CanRelease(now) || is_ordered || (present && all_new);
   if (!sure && (now < store_.behind_since() + kLinkUp || !may_write)) return std::nullopt;
   const Snapshot& before = present ? *present : restored;
   const bool below = restored.version() < Highest() || restored.version() == mesh_.version();
@@ -368,17 +380,28 @@ std::optional<wire::State> Refill::Propose(Time now, const wire::FleetTime& time
   // Whoever writes becomes the planner, so one at a third site lets the others go first.
   if (IsAtThirdSite() && now < store_.behind_since() + 2 * kLinkUp) return std::nullopt;
   if (restored) return TakenUp(now, time, *restored, claims);
-  if (!mesh_.snapshot()) return First();
+  if (!mesh_.snapshot()) return First(now);
   if (store_.LacksOnlyRival() && store_.Behind() == mesh_.version()) {
     if (std::optional<wire::State> next = GiveUpEarlier(now, claims)) return next;
   }
   const SnapshotPtr kept = Fullest();
-  return kept && HasSeenTheNewest(now, *kept) ? std::optional(Refilled(*kept)) : std::nullopt;
+  if (!kept || !HasSeenTheNewest(now, *kept)) return std::nullopt;
+  wire::State refilled = Refilled(*kept);
+  if (!store_.EverMatched() && !former_.Leave(now, kept->state(), Version{refilled.version()}))
+    return std::nullopt;
+  return refilled;
 }
 
-absl::Status Refill::CheckCanStart() const {
-  const std::string* silent =
-      !mesh_.snapshot() && store_.Behind() && !store_.BareRestore() ? SilentColleague() : nullptr;
+absl::Status Refill::CheckCanStart(Time now) const {
+  if (mesh_.snapshot() || !store_.Behind() || store_.BareRestore()) return absl::OkStatus();
+  if (const std::vector<std::string> damaged = quorum_.WithFault(now, wire::Beat::DAMAGED);
+      !damaged.empty()) {
+    return absl::UnavailableError(absl::StrCat(
+        "the store is empty, and the folder of ", damaged.front(),
+        " may hold the policy but is damaged or cannot be read; mend it, restore a backup, or empty it to "
+        "start a new fleet"));
+  }
+  const std::string* silent = SilentColleague();
   if (silent == nullptr) return absl::OkStatus();
   return absl::UnavailableError(absl::StrCat(
       "the store is empty, and the coordinator at ", *silent,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "tariff/control/coordinator.h"
+#include "tariff/control/former_store.h"
 #include "tariff/control/quorum.h"
 #include "tariff/control/report_book.h"
 #include "tariff/control/restore_witness.h"
@@ -22,8 +23,8 @@ namespace tariff {
 class Refill {
  public:
   Refill(const CoordinatorConfig& config, const MeshRole& mesh, const StoreLink& store, const Quorum& quorum,
-         const ReportBook& reports)
-      : config_(config), mesh_(mesh), store_(store), quorum_(quorum), reports_(reports) {}
+         const ReportBook& reports, FormerStore& former)
+      : config_(config), mesh_(mesh), store_(store), quorum_(quorum), reports_(reports), former_(former) {}
 
   // By node, the lost version that it says it holds.
   using Claims = std::map<std::string, wire::LineageTip>;
@@ -61,13 +62,13 @@ class Refill {
   // give up more than its preview did.
   absl::StatusOr<wire::State> Restore(Time now, const wire::FleetTime& time, const Request& request,
                                       const std::string& author, const Claims& claims) const;
-  // Says why an empty store gets no first policy, if that is for want of a colleague.
-  absl::Status CheckCanStart() const;
+  // Says why an empty store gets no first policy, if that is for want of a colleague or its folder.
+  absl::Status CheckCanStart(Time now) const;
 
  private:
   // The highest number that it has seen in the store or at a colleague.
   Version Highest() const;
-  bool MayStartFleet() const;
+  bool MayStartFleet(Time now) const;
   bool IsAtThirdSite() const;
   // The address of one that is not heard, or null.
   const std::string* SilentColleague() const;
@@ -84,7 +85,7 @@ class Refill {
   Claims Histories(Time now, Claims claims) const;
   bool HasSeenTheNewest(Time now, const Snapshot& kept) const;
   wire::State Refilled(const Snapshot& kept) const;
-  std::optional<wire::State> First() const;
+  std::optional<wire::State> First(Time now) const;
   std::optional<wire::State> TakenUp(Time now, const wire::FleetTime& time, const Snapshot& restored,
                                      const Claims& claims) const;
 
@@ -93,6 +94,7 @@ class Refill {
   const StoreLink& store_;
   const Quorum& quorum_;
   const ReportBook& reports_;
+  FormerStore& former_;
   SnapshotPtr routers_copy_;
   // The one that its version keeps, and the bytes of that.
   SnapshotPtr stored_copy_;

@@ -99,6 +99,15 @@ void StoreLink::BeforeFirst(Time now, const SnapshotPtr& stored) {
   recalled_ = IdOf(known_).number;
 }
 
+void StoreLink::HandOver(Time now, const SnapshotPtr& stored) {
+  if (stored->version() >= seen_.number) seen_ = IdOf(stored);
+  hooks_.on_version(now, stored);
+  if (!first_read_ || stored->version() <= Version{first_read_->version()} || IdOf(stored) != IdOf(known_))
+    return;
+  const bool is_taken_up = bare_ != Version{} && Version{stored->plan().restored_version()} >= bare_;
+  if (is_taken_up || TipOf(stored->state()).restore() != first_read_->restore()) hooks_.on_loss_accepted(now);
+}
+
 void StoreLink::Start(Time now) {
   store_.Watch([this](Time at, const SnapshotPtr& stored) {
     BeforeFirst(at, stored);
@@ -154,7 +163,9 @@ void StoreLink::OnRead(Time now, const SnapshotPtr& stored, Version known,
   replaced_ = false;
   if (store_.generation().id != generation_.id) generation_at_ = now;
   generation_ = store_.generation();
-  if (complete()) hooks_.on_complete(now);
+  if (!first_read_) first_read_ = stored ? TipOf(stored->state()) : wire::LineageTip();
+  if (stored && IsBareRestore(stored->state())) bare_ = stored->version();
+  hooks_.on_read(now);
   BeforeFirst(now, stored);
   const bool conflicts = stored && Conflicts(*stored);
   const bool lacks_known = !stored || conflicts || found_.number < std::max(known, recalled_) ||
@@ -247,6 +258,8 @@ void StoreLink::Write(Time now, VersionId expected, wire::State next, Store::Cal
       !hooks_.check_shared(now, store_.identity()).ok())
     return done(now, absl::AbortedError("the store is not known to be this fleet's"));
   if (const SnapshotPtr released = hooks_.released()) next.set_released_digest(released->packing().digest());
+  const std::vector<std::string> members = store_.members();
+  next.mutable_store_members()->Assign(members.begin(), members.end());
   const absl::StatusOr<SnapshotPtr> made = Snapshot::Make(std::move(next), known_);
   if (!made.ok()) return done(now, made.status());
   store_.Swap(expected, *made, [this, next = *made, done = std::move(done)](Time at, absl::Status status) {

@@ -24,8 +24,10 @@ class StoreLink {
     // Comes before a stored version, or null for an empty store, is judged, while none is known.
     Store::Callback<SnapshotPtr> before_first;
     Store::Callback<SnapshotPtr> on_version;
-    // A read has found the store complete. Comes before its version is handed over.
-    std::function<void(Time)> on_complete;
+    // A read has ended, and complete() and IsFormer() tell of it. Comes before its version is handed over.
+    std::function<void(Time)> on_read;
+    // The known version has an operator's restore or recovery, which was made after this process began.
+    std::function<void(Time)> on_loss_accepted;
     // The newest version that routers may have, or null.
     std::function<SnapshotPtr()> released;
     std::function<int64_t(Time)> unix_ms;
@@ -65,6 +67,8 @@ class StoreLink {
   // Whether the generation that it last read is complete. Otherwise the store may have gone back, and its
   // word alone does not show what has been released.
   bool complete() const { return generation_.complete; }
+  // Whether the fleet has moved from this store to another, and has not come back.
+  bool IsFormer() const { return last_read_ && last_read_->version() < generation_.moved_at; }
   // When it first read that generation, if that can be found complete, and is not yet. Otherwise kNever.
   Time DoubtedSince() const {
     return complete() || generation_.id == 0 || checking_ ? kNever : generation_at_;
@@ -115,10 +119,7 @@ class StoreLink {
   void StartRead(Time now);
   void OnRead(Time now, const SnapshotPtr& stored, Version known, const std::vector<SnapshotPtr>& rivals);
   void Write(Time now, VersionId expected, wire::State next, Store::Callback<absl::Status> done);
-  void HandOver(Time now, const SnapshotPtr& stored) {
-    if (stored->version() >= seen_.number) seen_ = IdOf(stored);
-    hooks_.on_version(now, stored);
-  }
+  void HandOver(Time now, const SnapshotPtr& stored);
   // Whether a stored version is of another history than the known one, or a bare restore. It is then not
   // handed over.
   bool Conflicts(const Snapshot& stored) const;
@@ -160,6 +161,10 @@ class StoreLink {
   bool lacks_only_rival_ = false;
   ChangeRun run_;
   SnapshotPtr last_read_;
+  // Of the first read: the number that it found, and the last restore in that version.
+  std::optional<wire::LineageTip> first_read_;
+  // The last restore that a read has found bare, or 0.
+  Version bare_{};
   // Of that, or of a false start.
   VersionId found_;
   bool replaced_ = false;

@@ -108,7 +108,10 @@ void MeshRole::Sweep(Time now) {
   std::vector<LinkId> dead = SweepGreetings(now);
   int asked = 0;
   for (Peer* peer : peers_) {
-    if (now - peer->heard_at > DeadAfter(peer->beat_period)) {
+    // On a slow link, beats wait behind a large version for as long as that takes.
+    const Time silent_since =
+        peer->IsControl() ? std::max(peer->heard_at, network_.ReceivedAt(peer->link)) : peer->heard_at;
+    if (now - silent_since > DeadAfter(peer->beat_period)) {
       dead.push_back(peer->link);
     } else if (peer->beat_period > kBeatPeriod && asked < kBeatsAtOnce && ReliesOn(now, *peer)) {
       ++asked;

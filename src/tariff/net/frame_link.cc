@@ -56,6 +56,7 @@ class FrameLink final : public Link, Stream::Handler {
   }
 
   float Loss() const override { return stream_ ? stream_->Loss() : 0; }
+  Time ReceivedAt() const override { return received_at_; }
 
   void Close() override {
     if (frames_read_ == 1 && !greeted_.empty()) {
@@ -157,6 +158,7 @@ class FrameLink final : public Link, Stream::Handler {
   }
 
   void OnBytes(Time now, std::string_view bytes) override {
+    received_at_ = now;
     const auto deliver = [&](uint8_t type, std::string_view body) {
       type >= static_cast<uint8_t>(frame::Type::kCall) ? DeliverFixed(now, type, body, /*after_parts=*/false)
                                                        : DeliverOther(now, type, body);
@@ -335,6 +337,7 @@ class FrameLink final : public Link, Stream::Handler {
   LinkMemory::Account parts_memory_{board_.link_memory()};
   LinkMemory::Account unsent_memory_{board_.link_memory()};
   uint64_t frames_read_ = 0;
+  Time received_at_ = kLongAgo;
   uint64_t peer_tables_ = 0;
   // The name in the peer's hello.
   std::string greeted_;

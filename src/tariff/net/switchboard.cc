@@ -71,6 +71,11 @@ float Switchboard::Loss(LinkId link) const {
   return found != nullptr ? found->Loss() : 0;
 }
 
+Time Switchboard::ReceivedAt(LinkId link) const {
+  const Link* found = Find(link);
+  return found != nullptr ? found->ReceivedAt() : kLongAgo;
+}
+
 void Switchboard::Prepare(std::span<const LinkId> links) const {
   // About what a unary call takes.
   constexpr size_t kCallBytes = 448;

@@ -25,6 +25,7 @@ class Link {
   virtual void SendState(const SnapshotPtr& /*snapshot*/) {}
   virtual size_t Unsent() const { return 0; }
   virtual float Loss() const { return 0; }
+  virtual Time ReceivedAt() const { return kLongAgo; }
   virtual std::optional<Charge> ChargeFor(size_t /*bytes*/) { return Charge(); }
   // The role closed it. It tells the role nothing more.
   virtual void Close() = 0;
@@ -51,6 +52,7 @@ class Switchboard final : public Network {
   bool BackedUp(LinkId link) const override;
   bool Writing(LinkId link) const override;
   float Loss(LinkId link) const override;
+  Time ReceivedAt(LinkId link) const override;
   Duration CoreWait(Time now, Duration waited) override { return loop_.BusyWithin(now, waited); }
   float Brevity() const override { return static_cast<float>(loop_.turns().brevity().share()); }
   void Prepare(std::span<const LinkId> links) const override;

@@ -17,6 +17,7 @@
 #include "tariff/store/member_pool.h"
 #include "tariff/store/pair_rescue.h"
 #include "tariff/store/schema.h"
+#include "tariff/store/tombstone.h"
 
 namespace tariff {
 namespace store {
@@ -68,6 +69,17 @@ class EtcdStore final : public MeteredStore {
     Enqueue([this, generation] {
       pool_.Ask(
           kTxn, WriteComplete(generation), [](const auto& /*response*/) {}, MemberPool::kPeriodic);
+    });
+  }
+
+  std::vector<std::string> members() const override {
+    return pool_.guarded() ? members_ : std::vector<std::string>();
+  }
+
+  void MarkFormer(const std::vector<std::string>& members, uint64_t fleet, Version moved_at,
+                  Callback<absl::Status> done) override {
+    Call(std::move(done), [=, this](const auto& finish) {
+      LeaveTombstone(pool_.rpc(), members, {fleet, moved_at, identity_ ^ prefix_sum_}, finish);
     });
   }
 

@@ -1,9 +1,9 @@
 #include "tariff/store/last_version.h"
 
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_split.h"
 #include "tariff/disk/files.h"
@@ -28,6 +28,15 @@ std::vector<std::string> Authorities(const fs::path& file) {
   return authorities;
 }
 
+absl::StatusOr<SnapshotPtr> LoadFile(const fs::path& file) {
+  const absl::StatusOr<std::string> bytes = ReadFile(file);
+  if (absl::IsNotFound(bytes.status())) return SnapshotPtr();
+  if (!bytes.ok()) return bytes.status();
+  absl::StatusOr<SnapshotPtr> saved = ParseStored(*bytes);
+  if (saved.ok()) return saved;
+  return absl::DataLossError(absl::StrCat(file.string(), " cannot be used: ", saved.status().message()));
+}
+
 }  // namespace
 
 absl::StatusOr<LastVersion> LastVersion::Open(const fs::path& folder, const std::string& coordinator,
@@ -47,14 +56,26 @@ absl::StatusOr<LastVersion> LastVersion::Open(const fs::path& folder, const std:
   const std::string why = absl::StrCat("cannot write to ", disk.folder_.string(), ": ", error.message());
   if (!folder.empty()) return absl::InvalidArgumentError("--data: " + why);
   // One that has turned read-only may hold the only copy of a change.
-  if (disk.LastFleet() != 0) return disk;
+  if (!disk.FilesNamed(disk.FileEnding()).empty()) return disk;
   return absl::InvalidArgumentError(why + "; give --data a folder");
 }
 
 // Coordinators of several fleets may share the folder, and a name may hold any character.
+std::string LastVersion::FileEnding() const {
+  return absl::StrCat("-", absl::Hex(Checksum(coordinator_), absl::kZeroPad8), ".version");
+}
+
 fs::path LastVersion::FileOf(uint64_t fleet) const {
-  return folder_ / absl::StrCat(absl::Hex(fleet, absl::kZeroPad16), "-",
-                                absl::Hex(Checksum(coordinator_), absl::kZeroPad8), ".version");
+  return folder_ / absl::StrCat(absl::Hex(fleet, absl::kZeroPad16), FileEnding());
+}
+
+std::vector<fs::path> LastVersion::FilesNamed(const std::string& part) const {
+  std::vector<fs::path> files;
+  std::error_code error;
+  for (fs::directory_iterator file(folder_, error); !error && file != end(file); file.increment(error)) {
+    if (absl::StrContains(file->path().filename().string(), part)) files.push_back(file->path());
+  }
+  return files;
 }
 
 std::vector<fs::path> LastVersion::FleetFiles() const {
@@ -68,18 +89,10 @@ std::vector<fs::path> LastVersion::FleetFiles() const {
 
 // A process that ends during a save leaves one.
 void LastVersion::DeleteDrafts() const {
-  const std::string draft = FileOf(LastFleet()).string() + ".";
-  std::error_code error;
-  for (fs::directory_iterator file(folder_, error); !error && file != end(file); file.increment(error)) {
-    if (file->path().string().starts_with(draft)) unlink(file->path().c_str());
-  }
-}
-
-uint64_t LastVersion::LastFleet() const {
-  for (const fs::path& file : FleetFiles()) {
-    if (const auto fleet = NumberIn(ReadFile(file).value_or(""), "")) return *fleet;
-  }
-  return 0;
+  const SnapshotPtr last = LoadLast().value_or(nullptr);
+  if (!last) return;
+  for (const fs::path& draft : FilesNamed(FileOf(last->state().fleet()).filename().string() + "."))
+    unlink(draft.c_str());
 }
 
 absl::Status LastVersion::Save(const Snapshot& version) const {
@@ -92,12 +105,27 @@ absl::Status LastVersion::Save(const Snapshot& version) const {
   return written;
 }
 
-SnapshotPtr LastVersion::Load(uint64_t fleet) const {
-  const absl::StatusOr<std::string> bytes = ReadFile(FileOf(fleet));
-  const absl::StatusOr<SnapshotPtr> saved = bytes.ok() ? ParseStored(*bytes) : bytes.status();
-  if (!saved.ok() && !absl::IsNotFound(saved.status()))
-    spdlog::error("{} cannot be used: {}", FileOf(fleet).string(), std::string(saved.status().message()));
-  return saved.value_or(nullptr);
+absl::StatusOr<SnapshotPtr> LastVersion::Load(uint64_t fleet) const { return LoadFile(FileOf(fleet)); }
+
+absl::StatusOr<SnapshotPtr> LastVersion::LoadLast() const {
+  for (const fs::path& file : FleetFiles()) {
+    const absl::StatusOr<std::string> digits = ReadFile(file);
+    if (absl::IsNotFound(digits.status())) continue;
+    absl::StatusOr<SnapshotPtr> saved = Load(NumberIn(digits.value_or(""), "").value_or(0));
+    if (!saved.ok() || *saved) return saved;
+    // The file names no version, so it is damaged. With one version in the folder, it can only have meant
+    // that.
+    std::vector<fs::path> versions = FilesNamed(FileEnding());
+    std::erase_if(versions, [](const fs::path& one) { return one.extension() != ".version"; });
+    if (versions.size() == 1) return LoadFile(versions.front());
+    if (!versions.empty()) return absl::DataLossError(file.string() + " is damaged, or cannot be read");
+  }
+  return SnapshotPtr();
+}
+
+void LastVersion::SetAsideIfDamaged(uint64_t fleet) const {
+  std::error_code ignored;
+  if (!Load(fleet).ok()) fs::rename(FileOf(fleet), FileOf(fleet).replace_extension(".damaged"), ignored);
 }
 
 }  // namespace tariff::store

@@ -20,14 +20,18 @@ class LastVersion {
 
   // It blocks, and any one thread at a time may call it.
   absl::Status Save(const Snapshot& version) const;
-  // Null if there is none. A damaged one is logged.
-  SnapshotPtr Load(uint64_t fleet) const;
-  // The last one that it has saved under the same prefix and any of its authorities, or 0.
-  uint64_t LastFleet() const;
+  // Null if there is none. It fails if the file is damaged or cannot be read.
+  absl::StatusOr<SnapshotPtr> Load(uint64_t fleet) const;
+  // That of the last fleet that it has saved under the same prefix and any of its authorities.
+  absl::StatusOr<SnapshotPtr> LoadLast() const;
+  // Keeps a file that cannot be loaded as `*.damaged`, out of the way of the next save.
+  void SetAsideIfDamaged(uint64_t fleet) const;
 
  private:
   void DeleteDrafts() const;
   std::vector<std::filesystem::path> FleetFiles() const;
+  std::vector<std::filesystem::path> FilesNamed(const std::string& part) const;
+  std::string FileEnding() const;
   std::filesystem::path FileOf(uint64_t fleet) const;
 
   std::filesystem::path folder_;

@@ -16,6 +16,7 @@ namespace {
 constexpr const char* kAbsentKey = "tariff/1/absent";
 // Sorts between the state's key and the version's, so that one read has all three.
 constexpr const char* kUnbrokenKey = "tariff/1/unbroken";
+constexpr std::string_view kTombstone = "moved at ";
 constexpr std::string_view kProductPrefix = "tariff/1/product/";
 // A write's last copy is answered within seconds, long before this many more versions are made.
 constexpr uint64_t kReceipts = 1024;
@@ -205,10 +206,16 @@ absl::StatusOr<SnapshotPtr> StateIn(const etcd::RangeResponse& response, const S
 
 Store::Generation GenerationIn(const etcd::RangeResponse& response) {
   const uint64_t cluster = response.header().cluster_id();
-  const auto names_it = [&](const etcd::KeyValue& entry) {
-    return entry.key() == kUnbrokenKey && entry.value() == Digits(cluster);
-  };
-  return {cluster, std::ranges::any_of(response.kvs(), names_it)};
+  const auto mark = std::ranges::find(response.kvs(), std::string(kUnbrokenKey), &etcd::KeyValue::key);
+  if (mark == response.kvs().end()) return {cluster, false};
+  return {cluster, mark->value() == Digits(cluster),
+          Version{NumberIn(mark->value(), kTombstone).value_or(0)}};
+}
+
+etcd::TxnRequest WriteMoved(Version moved_at) {
+  etcd::TxnRequest txn = WriteValue(kUnbrokenKey, std::string(kTombstone) + Digits(Number(moved_at)));
+  Require(txn, kVersionKey, Compare::GREATER, Digits(0));
+  return txn;
 }
 
 etcd::TxnRequest WriteComplete(uint64_t generation, std::optional<uint64_t> before) {

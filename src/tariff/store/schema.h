@@ -10,7 +10,8 @@
 // What the store keeps in etcd. Numbers are written with 20 digits, so that they sort.
 //   tariff/1/version       the newest version's number
 //   tariff/1/state         the newest version, with its mark in front
-//   tariff/1/unbroken      the id of the last etcd cluster that was found complete; see Store::Generation
+//   tariff/1/unbroken      the id of the last etcd cluster that was found complete, or a tombstone; see
+//                          Store::Generation
 //   tariff/1/history/N     each version that an operator made
 //   tariff/1/receipt/SLOT  the number of a recent version, and its writer's token
 //   tariff/1/request       a backup's question to the coordinators; see backup_challenge.h
@@ -72,6 +73,8 @@ absl::StatusOr<SnapshotPtr> StateIn(const etcd::RangeResponse& response,
 Store::Generation GenerationIn(const etcd::RangeResponse& response);
 // With `before`, it fails unless that generation was complete.
 etcd::TxnRequest WriteComplete(uint64_t generation, std::optional<uint64_t> before = std::nullopt);
+// The tombstone of a store that the fleet has left.
+etcd::TxnRequest WriteMoved(Version moved_at);
 
 // These give the newest first. A listing has only keys.
 etcd::RangeRequest ReadHistory(Version oldest, Version newest);

@@ -26,15 +26,20 @@ std::string ListMembers(const Snapshot& version) {
 }
 
 void UseFolder(const store::LastVersion& disk, const Loop& loop, CoordinatorConfig& config) {
-  config.load = [disk](std::optional<uint64_t> fleet) {
-    return disk.Load(fleet ? *fleet : disk.LastFleet());
+  config.load = [disk, logged = absl::OkStatus()](std::optional<uint64_t> fleet) mutable {
+    absl::StatusOr<SnapshotPtr> saved = fleet ? disk.Load(*fleet) : disk.LoadLast();
+    if (!saved.ok() && std::exchange(logged, saved.status()) != saved.status())
+      spdlog::error("{}", std::string(saved.status().message()));
+    return saved;
   };
-  if (const SnapshotPtr last = config.load(std::nullopt)) config.folder_fails = !disk.Save(*last).ok();
-  config.save = [disk, post = loop.Poster(), works = std::make_shared<bool>(true), logged = std::string()](
-                    const SnapshotPtr& version, const Store::Callback<bool>& done) mutable {
+  if (const SnapshotPtr last = config.load(std::nullopt).value_or(nullptr))
+    config.folder_fails = !disk.Save(*last).ok();
+  config.save = [disk, post = loop.Poster(), works = std::make_shared<bool>(true), logged = std::string(),
+                 first = true](const SnapshotPtr& version, const Store::Callback<bool>& done) mutable {
     if (const std::string members = ListMembers(*version); std::exchange(logged, members) != members)
       spdlog::info("the coordinators that vote are {}", members);
-    RunErrand([=] {
+    RunErrand([=, is_first = std::exchange(first, false)] {
+      if (is_first) disk.SetAsideIfDamaged(version->state().fleet());
       const absl::Status saved = disk.Save(*version);
       post([=] {
         if (std::exchange(*works, saved.ok()) && !saved.ok())

@@ -209,6 +209,10 @@ void ServerRoles::StartCoordinator(const Registry& registry) {
   coordinator.role.name = folder_.identity().machine().name();
   coordinator.role.region = registry.region();
   coordinator.role.peers = peers_ = join::AddressesOf(voters, Port::kCoordinator);
+  for (const Machine& machine : registry.machines()) {
+    if (machine.kind() == Machine::SERVER && !join::FindByName(registry, Machine::SERVER, machine.name()))
+      coordinator.role.revoked.push_back(machine.name());
+  }
   coordinator.role.check_policy = [region = registry.region()](const wire::Policy& policy) {
     return CheckServersCanRun(policy, region);
   };

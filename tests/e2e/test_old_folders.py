@@ -127,3 +127,21 @@ def test_a_move_leaves_a_store_that_vouches_for_no_old_folder(tmp_path: Path) ->
         fleet.start_coordinators(0, 1)
         wait_for(lambda: "has moved to another store" in fleet.run("status").stdout, "the wait")
         assert fleet.run("price", "set", 0.02, "--timeout", 2).returncode == 4
+
+
+def test_the_history_outlasts_a_lost_store(tmp_path: Path) -> None:
+    with closing(Three(tmp_path, members=1)) as fleet:
+        wait_for(lambda: len(list(tmp_path.glob("c?/*.fleet"))) == 3, "every first save")
+        fleet.stop("c2")
+        for share in 0.7, 0.6:
+            fleet.tariff("budget", share, "--timeout", 60)
+        before = fleet.history()
+        fleet.start_coordinators(2)
+        wait_for(lambda: len(list(tmp_path.glob("c2/*.archive/*history*"))) == len(before), "the third's copy")
+        fleet.stop("s0", "c0", "c1", "c2")
+        for lost in [tmp_path / "s0", *tmp_path.glob("c[01]/*.archive")]:
+            shutil.rmtree(lost)
+        fleet.start_member(0, "--new")
+        fleet.start_coordinators(0, 1, 2)
+        fleet.tariff("policy", "show", "--timeout", 60)
+        wait_for(lambda: fleet.history()[1:] == before, "the history")

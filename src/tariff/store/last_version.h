@@ -26,6 +26,10 @@ class LastVersion {
   absl::StatusOr<SnapshotPtr> LoadLast() const;
   // Keeps a file that cannot be loaded as `*.damaged`, out of the way of the next save.
   void SetAsideIfDamaged(uint64_t fleet) const;
+  // The folder for its copy of that fleet's history and models.
+  std::filesystem::path ArchiveOf(uint64_t fleet) const {
+    return FileOf(fleet).replace_extension(".archive");
+  }
 
  private:
   void DeleteDrafts() const;

@@ -42,7 +42,6 @@ std::string_view WithoutFront(std::string_view value) {
   return value.substr(MarkInFront(value) != 0 ? kFrontSize : 0);
 }
 
-std::string HistoryKey(Version version) { return kHistoryPrefix + Digits(Number(version)); }
 std::string ModelPrefix(const std::string& product) {
   return product == kDefaultProduct ? "tariff/1/model/" : std::string(kProductPrefix) + product + "/model/";
 }
@@ -110,6 +109,12 @@ void Require(etcd::TxnRequest& txn, const char* key, Compare::Result result, con
 }
 
 }  // namespace
+
+std::string HistoryKey(Version version) { return kHistoryPrefix + Digits(Number(version)); }
+
+std::string StoredValue(const Snapshot& version) {
+  return Sealed(Front(version.state().mark()) + version.Record(), Number(version.version()));
+}
 
 uint64_t MarkInFront(std::string_view value) {
   wire::State front;
@@ -275,7 +280,7 @@ etcd::TxnRequest WriteVersion(VersionId expected, const Snapshot& next, uint64_t
     Require(txn, kStateKey, Compare::LESS, front.empty() ? std::string(kMarkTag) : front + '\xFF');
   }
   Put(txn, kVersionKey, Digits(Number(next.version())));
-  const std::string sealed = Sealed(Front(next.state().mark()) + next.Record(), Number(next.version()));
+  const std::string sealed = StoredValue(next);
   Put(txn, kStateKey, sealed);
   Put(txn, ReceiptKey(next.version()), Receipt(next.version(), token));
   if (Version{next.state().change().version()} == next.version()) {
@@ -361,6 +366,25 @@ std::vector<std::string> ModelsIn(const etcd::RangeResponse& response) {
 etcd::TxnRequest WriteValue(const std::string& key, const std::string& value) {
   etcd::TxnRequest txn;
   Put(txn, key, value);
+  return txn;
+}
+
+etcd::TxnRequest ListArchivedKeys() {
+  etcd::TxnRequest txn;
+  *txn.add_success()->mutable_range() = Read(kStateKey);
+  // The history's keys sort first, then the models', and then the other products'.
+  etcd::RangeRequest& keys = *txn.add_success()->mutable_range() = Read(kHistoryPrefix);
+  keys.set_range_end(std::string(kProductPrefix) + '\xFF');
+  keys.set_keys_only(true);
+  return txn;
+}
+
+etcd::TxnRequest WriteIfAbsent(const std::string& key, const std::string& value, Version at_least) {
+  etcd::TxnRequest txn = WriteValue(key, value);
+  Compare& absent = *txn.add_compare();
+  absent.set_key(key);
+  absent.set_times_written(0);
+  Require(txn, kVersionKey, Compare::GREATER, Digits(Number(at_least) - 1));
   return txn;
 }
 

@@ -23,6 +23,9 @@ namespace tariff::store {
 inline constexpr const char* kVersionKey = "tariff/1/version";
 inline constexpr const char* kStateKey = "tariff/1/state";
 inline constexpr const char* kHistoryPrefix = "tariff/1/history/";
+// The author of the entries for backups that are restored, and for recoveries.
+inline constexpr const char* kStoreAuthor = "store";
+std::string HistoryKey(Version version);
 // The N of such a key, or nothing for another key.
 std::optional<uint64_t> NumberIn(std::string_view key, std::string_view prefix);
 
@@ -51,7 +54,9 @@ absl::Status CheckLogged(const etcd::TxnResponse& response) {
 etcd::RangeRequest ReadVersion();
 Version VersionIn(const etcd::RangeResponse& response);
 
-// A version as it is stored, with its checksum. An earlier one saves work.
+// A version as it is stored, with its checksum.
+std::string StoredValue(const Snapshot& version);
+// An `earlier` one saves work.
 absl::StatusOr<SnapshotPtr> ParseStored(std::string_view value, const SnapshotPtr& earlier = nullptr);
 bool Stores(std::string_view value, const Snapshot& snapshot);
 // The same without its policy's tables, if that is quicker, and not validated.
@@ -100,6 +105,11 @@ absl::Status CheckModels(const etcd::RangeResponse& response);
 std::vector<std::string> ModelsIn(const etcd::RangeResponse& response);
 // Fails if the number is taken.
 etcd::TxnRequest WriteModel(const ModelName& name, const std::string& bytes, uint64_t oldest_kept);
+
+// Reads the newest version, and the keys of the history and of all models, at one moment.
+etcd::TxnRequest ListArchivedKeys();
+// Fails if the key has a value, or the store is below that version.
+etcd::TxnRequest WriteIfAbsent(const std::string& key, const std::string& value, Version at_least);
 
 etcd::TxnRequest WriteValue(const std::string& key, const std::string& value);
 

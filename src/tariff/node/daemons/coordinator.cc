@@ -11,6 +11,7 @@
 #include "tariff/net/errands.h"
 #include "tariff/node/seed.h"
 #include "tariff/policy/file/policy_file.h"
+#include "tariff/store/archive.h"
 #include "tariff/store/etcd_store.h"
 #include "tariff/store/last_version.h"
 
@@ -89,8 +90,17 @@ absl::Status RunCoordinator(Node& node, CoordinatorOptions options) {
   options.role.unix_ms = [] {
     return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
   };
-  const std::unique_ptr<Coordinator> coordinator =
-      options.make(std::move(options.role), node.network(), **store);
+  std::unique_ptr<Coordinator> coordinator;
+  // A task that is posted as the node stops must find no coordinator.
+  const auto reload_models = std::make_shared<std::function<void()>>([&] { coordinator->ReloadModels(); });
+  store::Archive archive(*disk, options.store,
+                         [post = node.loop().Poster(), weak = std::weak_ptr(reload_models)] {
+                           post([weak] {
+                             if (const auto reload = weak.lock()) (*reload)();
+                           });
+                         });
+  options.role.on_version = [&](const SnapshotPtr& version) { archive.OnVersion(version); };
+  coordinator = options.make(std::move(options.role), node.network(), **store);
   const LivePage page(node.loop(), node.http(), [&](Time now) { return coordinator->Status(now); });
   std::string said;
   Timer log_trouble(node.loop(), [&](Time now) {

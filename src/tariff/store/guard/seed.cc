@@ -76,7 +76,7 @@ absl::Status Supersede(Rpc& rpc, const std::string& stored, const SeedSource& so
   const Version version{1 + std::max({Number(last.version()), Number(*source.above),
                                       static_cast<uint64_t>(absl::ToUnixMicros(now))})};
   wire::State state = RestoredState(last.state(), version);
-  EnterInHistory(state, "store",
+  EnterInHistory(state, kStoreAuthor,
                  absl::StrCat(source.copy ? "recovered" : "restored", " from version ",
                               Number(last.version()), "; later changes may be lost"));
   state.mutable_change()->set_unix_ms(absl::ToUnixMillis(now));

@@ -41,5 +41,7 @@ In each of these, all that runs is byte for byte as it was at a time when the fl
 | --- | --- | --- |
 | The store's members go back with their memory, beside an old folder, and the other holders are away. | A coordinator's restart beside a lost one, before the change. | `KnownBugOfSnapshots.AStoreThatGoesBack*` |
 | The store and every folder that had a change go back, while no node runs. | A power cut before the change. | `KnownBugOfSnapshots.AChangeThatNoDisk*` |
+| A backup is restored under new coordinators while the old ones run on, and a rebooted host hears only those. | A reboot before the restore. | `KnownBugOfNewNames.*` |
 
 The first could be closed by never letting the store vouch. One dead coordinator and one restart would then stop all changes and plans, and a capped fleet within 15 minutes. No rule closes the second, since nothing has the change.
+The third would need the restore to stop the old coordinators. It may not reach them, and a drill with a backup must not stop the live fleet.

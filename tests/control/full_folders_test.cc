@@ -5,9 +5,11 @@
 #include <iterator>
 #include <memory>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "control/small_fleet.h"
+#include "failures/known.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -83,6 +85,32 @@ TEST_P(FullFolders, AStoredChangeThatIsNotSavedHoldsUpNoNode) {
   StoreAnUnsavedChange();
   RestartRoutersAndHosts();
   ExpectAllServe(0.9);
+  Mend();
+  ExpectAllServe(0.5);
+}
+
+TEST_P(FullFolders, NorDoesOneWhoseSavesHang) {
+  SetFull(true);
+  for (const NodeId node : coordinators_) {
+    if (std::exchange(run_.fleet().folder(node).full, false)) run_.fleet().folder(node).flush = 40s;
+  }
+  AskInVain(0.5);
+  RestartRoutersAndHosts();
+  ExpectAllServe(0.9);
+  for (const NodeId node : coordinators_) run_.fleet().folder(node).flush = 2ms;
+  RunFor(30s);
+  ExpectAllServe(0.5);
+}
+
+using KnownBugOfFullFolders = FullFolders;
+INSTANTIATE_TEST_SUITE_P(, KnownBugOfFullFolders, testing::Values(0b11111));
+
+// It looks just like the next test's case.
+TEST_P(KnownBugOfFullFolders, AnUnsavedChangeHoldsUpNodesOnceTheCoordinatorsRestart) {
+  StoreAnUnsavedChange();
+  Restart(coordinators_);
+  RestartRoutersAndHosts();
+  KNOWN_TO_FAIL(EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6));
   Mend();
   ExpectAllServe(0.5);
 }

@@ -1,6 +1,4 @@
 // The store returns from older disks and the coordinators restart, while hosts or routers run on.
-#include <gtest/gtest-spi.h>
-
 #include "control/small_fleet.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/lineage.h"
@@ -140,6 +138,26 @@ TEST_F(NodesAheadOfTheStore, HostsKeepALostCutAndStayNamedThoughEverythingElseRe
   ExpectNamedUntilARestore(held, "east/gen2/0");
 }
 
+TEST_F(NodesAheadOfTheStore, HostsThatTheStoreHasNoRoomToNameDoNotForgetALostCut) {
+  wire::State crowded = store().newest()->state();
+  crowded.set_version(crowded.version() + 1);
+  for (int name = 0; name < 2048; ++name) (*crowded.mutable_lost_versions())[std::to_string(name)] = {};
+  store().Restore(Snapshot::Make(crowded).value());
+  RunFor(2s);
+  LoseACutAndCountPastIt({Kind::kCoordinator, Kind::kMatcher, Kind::kGateway});
+  RunFor(3s);
+  for (const NodeId host : All(Kind::kHost)) {
+    engine().Kill(host);
+    run_.fleet().ClearMemory(host);
+  }
+  Restart(All(Kind::kHost));
+  RunFor(10s);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 0);
+  ASSERT_TRUE(RestoreCopy(store().newest()->version()).has_changed());
+  RunFor(10s);
+  EXPECT_EQ(Metric(Kind::kHost, "tariff_serving"), 6);
+}
+
 TEST_F(NodesAheadOfTheStore, HostsTakeNoLargerShareFromTheOtherHistory) {
   LoseACutAndCountPastIt({Kind::kCoordinator, Kind::kMatcher, Kind::kGateway});
   for (int step = 0; step < 3; ++step) SetBudget(0.85 - step * 0.01);
@@ -190,8 +208,6 @@ TEST_P(NodesAheadByPlansAlone, TakeChangesOnceTheStoreHasCountedPast) {
   EXPECT_LE(Metric(Kind::kHost, "tariff_host_allowance") / 6, 0.41);
 }
 
-using KnownBugOfLostVersions = NodesAheadOfTheStore;
-
 // They take the lost version from the gateways, and so do the coordinators.
 TEST_F(NodesAheadOfTheStore, MatchersThatRestartUnderADividedBudgetServeWithoutARestore) {
   const size_t old_disk = store().versions().size();
@@ -214,7 +230,7 @@ TEST_F(NodesAheadOfTheStore, MatchersThatRestartUnderADividedBudgetServeWithoutA
   EXPECT_GT(answers(), 300);
 }
 
-TEST_F(KnownBugOfLostVersions, ARouterThatOutlastsTheLineageIsTakenForOneThatHoldsALostChange) {
+TEST_F(NodesAheadOfTheStore, ARouterThatOutlastsTheLineageIsFoundInTheHistory) {
   const NodeId gateway = All(Kind::kGateway).front();
   SetBudget(0.99);
   RunFor(1s);
@@ -227,10 +243,7 @@ TEST_F(KnownBugOfLostVersions, ARouterThatOutlastsTheLineageIsTakenForOneThatHol
   Heal();
   RunFor(8s);
   const std::string status = FormatStatus(StatusAt(coordinators_[0]));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(status, testing::Not(testing::HasSubstr("has lost"))),
-                          "east/gateway/0");
-  Restart({gateway});
-  RunFor(4s);
+  EXPECT_THAT(status, testing::Not(testing::HasSubstr("has lost")));
   EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), 0);
 }
 

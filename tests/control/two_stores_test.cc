@@ -5,7 +5,10 @@
 #include <vector>
 
 #include "control/small_fleet.h"
+#include "failures/known.h"
+#include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/lineage.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {
@@ -72,6 +75,10 @@ class OtherStore final : public Store {
 struct Stores {
   lab::sim::Options With(lab::sim::Options options) {
     options.parts.coordinator = [this](CoordinatorConfig config, Network& network, Store& first) {
+      if (new_peers) {
+        config.name += "/new";
+        config.peers = *new_peers;
+      }
       OtherStore& store =
           clients.emplace_back(first, moving ? &second : nullptr, moving && told_apart ? 2 : 1, tombstone);
       std::unique_ptr<Coordinator> made = MakeCoordinator(std::move(config), network, store);
@@ -88,6 +95,8 @@ struct Stores {
   // Coordinators that start get the second.
   bool moving = false;
   bool told_apart = true;
+  // If set, coordinators that start get new names, and this list.
+  std::optional<std::vector<std::string>> new_peers;
 };
 
 class TwoStores : protected Stores, public SmallFleet, public testing::WithParamInterface<int> {
@@ -250,6 +259,38 @@ TEST_P(Moves, OrForTheOperator) {
   MoveAll();
   ASSERT_TRUE(RestoreCopy(store().newest()->version()).has_changed());
   EXPECT_NE(SetBudget(0.5), 0);
+}
+
+using KnownBugOfNewNames = TwoStores;
+INSTANTIATE_TEST_SUITE_P(, KnownBugOfNewNames, testing::Values(1));
+
+// To the old coordinators and the host, this is just like a region that was cut off and has rebooted.
+TEST_P(KnownBugOfNewNames, OldCoordinatorsThatRunOnTakeARebootedHostBack) {
+  const lab::Layout& layout = run_.fleet().layout();
+  const auto in_the_east = [&](Kind kind) { return layout.Find(kind, 0); };
+  const auto is_east = [&](NodeId node) { return node < layout.size() && layout.nodes[node].region == 0; };
+  Cut([&](NodeId a, NodeId b) {
+    return is_east(a) && !is_east(b) && b < layout.size() && !Is(a, Kind::kStore) && !Is(b, Kind::kStore);
+  });
+  second = Snapshot::Make(RestoredState(store().newest()->state(), Version{uint64_t{1} << 40})).value();
+  new_peers.emplace();
+  for (const NodeId node : in_the_east(Kind::kCoordinator)) new_peers->push_back(layout.nodes[node].address);
+  Restart(in_the_east(Kind::kCoordinator));
+  RunFor(10s);
+  const NodeId host = in_the_east(Kind::kHost).front();
+  const auto version = [&] { return dynamic_cast<const MeshRole&>(*run_.fleet().role(host)).version(); };
+  const Version restored = version();
+  ASSERT_GT(restored, store().newest()->version());
+
+  for (const NodeId node : in_the_east(Kind::kCoordinator)) engine().Kill(node);
+  for (const NodeId node : in_the_east(Kind::kHost)) {
+    engine().Kill(node);
+    run_.fleet().ClearMemory(node);
+  }
+  for (const Kind kind : {Kind::kGateway, Kind::kMatcher, Kind::kHost}) Restart(in_the_east(kind));
+  Heal();
+  RunFor(15s);
+  KNOWN_TO_FAIL(EXPECT_TRUE(!run_.fleet().role(host)->Serving() || version() >= restored));
 }
 
 }  // namespace

@@ -15,6 +15,8 @@ constexpr Duration kStall = FromMillis(700);
 constexpr Duration kStoreFirst = FromMillis(500);
 // A folder that is empty or cannot be read may be mounted or mended at any time.
 constexpr Duration kReadFolderAgain = FromMillis(1000);
+// A save that takes longer counts as failed until it ends, so that reads need not wait for its vote.
+constexpr Duration kLongestSave = FromMillis(3000);
 constexpr size_t kMostDoubts = 32;
 
 wire::Hello HelloOf(const CoordinatorConfig& config) {
@@ -47,6 +49,7 @@ MeshCoordinator::MeshCoordinator(CoordinatorConfig config, Network& network, Sto
       desk_(config_, network, store, store_, quorum_, learning_, reports_),
       ahead_(store_),
       former_(store),
+      forgotten_(store),
       refill_(config_, *this, store_, quorum_, reports_, former_),
       tenure_(*this, store_, quorum_),
       post_(*this),
@@ -215,6 +218,8 @@ void MeshCoordinator::DoRound(Time now) {
     ReadFolderAgain(now);
   TakeOffer(now);
   TakeUpSavedForRouters(now);
+  // Its own stall says nothing of the disk.
+  if (saving_since_ < now - kLongestSave && now >= warm_at_) quorum_.OnSaveFailed(now);
   Save();
   if (now >= shown_at_ + kHeardWithin && (IsOutsideHistory() || quorum_.HearsAnotherHistory(now)))
     ShowVersion(now);
@@ -261,6 +266,8 @@ void MeshCoordinator::DoRound(Time now) {
     return Write(now, version(), *std::move(next));
   if (std::optional<wire::State> next = lost_hosts_.Propose(now))
     return Write(now, version(), *std::move(next));
+  if (std::optional<wire::State> next = forgotten_.Propose(now, *snapshot(), LostVersions()))
+    return Write(now, version(), *std::move(next));
   Govern(now);
 }
 
@@ -278,9 +285,10 @@ void MeshCoordinator::OnPeerState(Time now, SnapshotPtr state) {
 // One at a time. After a failure, the next round tries again.
 void MeshCoordinator::Save() {
   const SnapshotPtr unsaved = quorum_.Unsaved();
-  if (!unsaved || std::exchange(saving_, true)) return;
+  if (!unsaved || saving_since_ != kNever) return;
+  saving_since_ = ticked_at_;
   config_.save(unsaved, [this, number = unsaved->version()](Time at, bool saved) {
-    saving_ = false;
+    saving_since_ = kNever;
     if (!saved) return quorum_.OnSaveFailed(at);
     quorum_.OnSaved(at, number);
     Save();

@@ -52,10 +52,12 @@ std::optional<wire::State> LostHosts::Propose(Time now) const {
       const wire::HostReport& host = *heard.report;
       if (host.state() != wire::HostReport::AHEAD || host.version() < tip.change() ||
           host.name().size() > kLongestName || host.name() == kRoutersAsHolder ||
-          AwaitsRestore(own, host.name()) || (next ? *next : own).lost_versions().size() >= kMostNames)
+          AwaitsRestore(own, host.name()))
         continue;
+      const bool has_room = (next ? *next : own).lost_versions().size() < kMostNames;
+      if (!has_room && AwaitsRestore(own, kRoutersAsHolder)) continue;
       if (!next) next.emplace(own).set_version(own.version() + 1);
-      (*next->mutable_lost_versions())[host.name()] = tip;
+      (*next->mutable_lost_versions())[has_room ? host.name() : kRoutersAsHolder] = tip;
     }
   }
   return next;

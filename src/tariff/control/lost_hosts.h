@@ -11,7 +11,8 @@ namespace tariff {
 
 // Hosts that hold a change which the store has lost. They cannot hand it back, and forget it if they restart.
 // So the store keeps their names, and matchers give such a name no version until a restore. A host's key may
-// be stolen, so its word holds up no other node.
+// be stolen, so its word holds up no other node. But once the names fill the list, every host that starts
+// waits, as for a change that routers held.
 class LostHosts {
  public:
   LostHosts(const MeshRole& mesh, const ReportBook& reports) : mesh_(mesh), reports_(reports) {}

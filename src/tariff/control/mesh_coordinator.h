@@ -5,6 +5,7 @@
 #include "tariff/control/coordinator.h"
 #include "tariff/control/election.h"
 #include "tariff/control/fleet_clock.h"
+#include "tariff/control/forgotten_changes.h"
 #include "tariff/control/gateway_lists.h"
 #include "tariff/control/inventories.h"
 #include "tariff/control/learning_desk.h"
@@ -233,6 +234,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   OperatorDesk desk_;
   RoutersAhead ahead_;
   FormerStore former_;
+  ForgottenChanges forgotten_;
   Refill refill_;
   LostHosts lost_hosts_{*this, reports_};
   Tenure tenure_;
@@ -258,6 +260,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   // What its folder held at the start, until it has a version.
   SnapshotPtr in_folder_;
   Time folder_read_at_ = kLongAgo;
+  Time saving_since_ = kNever;
   // The store's questions and when each came, until a poll that began after it has ended.
   std::deque<std::pair<Time, Store::Assurance>> doubts_;
   // A colleague's state, until it may be adopted.
@@ -285,7 +288,6 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   Time changed_at_ = kLongAgo;
   bool shared_changing_ = false;
   bool writing_ = false;
-  bool saving_ = false;
   bool draining_ = false;
   uint64_t plans_ = 0;
   uint64_t failed_plans_ = 0;

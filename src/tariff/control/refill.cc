@@ -297,7 +297,7 @@ std::string Refill::Awaited() const {
   if (const SnapshotPtr other = OtherHistory())
     return Choice(config_.name, mesh_.snapshot()->state(), other->state());
   if (AwaitsChoice()) {
-    return absl::StrCat("routers held version ",
+    return absl::StrCat("routers, or thousands of hosts, held version ",
                         mesh_.snapshot()->state().lost_versions().at(kRoutersAsHolder).version(),
                         ", with changes that it lacks. Hosts that start serve "
                         "nothing until you make those again, and then run ",

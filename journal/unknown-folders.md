@@ -15,12 +15,14 @@ Take a power cut after which one of three folders is empty. Either nothing else 
 | A coordinator with a damaged folder refuses to start. | Lost. One bad file beside a sound majority would need an operator, and an empty folder would still pass. |
 | Every restart needs a majority that has not restarted. | Lost. Each power cut would need an operator. |
 | A complete store vouches for an empty folder alone, as for an old one. | Lost. It is as sound in the model, but a store that goes back with its memory would then lose a change beside empty folders too. |
-| A new `--accept-loss` flag on the coordinator. | Lost. A flag stays in a unit file, and then consents for ever. `tariff policy restore` names one version, once. |
 | **An unknown folder counts only beside a complete store, or beside enough members that have caught up to meet every majority.** | Won. |
 
 Folders are empty by rights at version 1, and beside a version of a release that kept none. A member that is only joining has cast no vote, so growth is as it was.
 
 The operator's word had to reach each coordinator without the store's mark, which plain etcd never has. A coordinator now votes once it takes a restore that its own first read lacked, since that was ordered after its folder was lost.
+
+**Wrong guess.** We wanted no `--accept-loss` on the coordinator, since a flag can stay in a unit file. But whoever replaces a disk on purpose needs to say so in advance, as a server's replacement and the lab's `disk = "empty"` do.
+Status advises only the restore, which names one version, once. The lab passes the flag, so its scenarios run as before, and `OldFolders` leaves it out. Without it, 6 earlier tests in a partial run waited for an operator.
 
 ## Moves
 

@@ -166,6 +166,8 @@ void AddCoordinator(CLI::App& app, const lab::Parts& parts) {
       .add_option("--store-prefix", flags->store.prefix,
                   "Makes --store an etcd of your own, in which all of the fleet's keys start with this")
       ->check(Utf8Text());
+  command.add_flag("--accept-loss", flags->role.accepts_loss,
+                   "If its folder is empty, gives up any change that only that held");
   command.add_option("--policy", flags->policy, "Becomes version 1 if the store is empty")->type_name("FILE");
   command
       .add_option("--data", flags->data,

@@ -32,6 +32,7 @@ struct Tampering {
   lab::sim::Options With(lab::sim::Options options) {
     options.parts.coordinator = [this](CoordinatorConfig config, Network& network, Store& store) {
       config.revoked = revoked_;
+      config.accepts_loss = accepts_loss_;
       // As a server does, it dials no revoked one.
       config.peers.resize(config.peers.size() - revoked_.size());
       const auto is_mute = [this, name = config.name] { return mute_.contains(name); };
@@ -42,6 +43,7 @@ struct Tampering {
   }
 
   std::vector<std::string> revoked_;
+  bool accepts_loss_ = false;
   std::set<std::string> mute_;
   std::deque<Link> links_;
 };
@@ -163,6 +165,16 @@ TEST_P(OldFolderAndOldStore, WaitBesideEmptyFoldersUntilTheOperatorGivesThemUp) 
   ExpectAllServe(0.6);
 }
 
+TEST_P(OldFolderAndOldStore, GoOnOnceTheLostNamesStartWithEmptyFoldersAndAcceptTheLoss) {
+  for (const NodeId node : holders_) run_.fleet().folder(node).saved = nullptr;
+  accepts_loss_ = true;
+  Restart(holders_);
+  RunFor(5s);
+  EXPECT_NE(SetBudget(0.6), 0);
+  RunFor(8s);
+  ExpectAllServe(0.6);
+}
+
 TEST_P(OldFolderAndOldStore, WaitBesideDamagedFoldersUntilOneCanBeRead) {
   for (const NodeId node : holders_) run_.fleet().folder(node).damaged = true;
   Restart(holders_);
@@ -261,6 +273,24 @@ TEST_F(OldFolders, AnEmptyOneBesideAStoreThatHasRunAllAlongNeedsNoOperator) {
   Restart(coordinators_);
   RunFor(3s);
   EXPECT_NE(SetBudget(0.6), 0);
+}
+
+TEST_F(OldFolders, EmptyOnesDoNotLetAMinorityRefillTheStore) {
+  CutWithoutTheLaggards();
+  const std::vector<NodeId> emptied = {forgetful_, holders_[0], holders_[1]};
+  for (const Kind kind : {Kind::kGateway, Kind::kMatcher}) {
+    for (const NodeId node : All(kind)) engine().Kill(node);
+  }
+  for (const NodeId node : emptied) {
+    engine().Kill(node);
+    run_.fleet().folder(node).saved = nullptr;
+  }
+  store().Rewind(0);
+  Heal();
+  Restart(emptied);
+  RunFor(10s);
+  EXPECT_EQ(store().newest(), nullptr);
+  EXPECT_THAT(StatusAt(laggards_[0]).store_awaits(), HasSubstr("run `tariff policy restore"));
 }
 
 // All coordinators are down, and `tariff store recover` has just run.

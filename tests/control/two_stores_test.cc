@@ -230,7 +230,10 @@ INSTANTIATE_TEST_SUITE_P(, Moves, testing::Values(1));
 
 TEST_P(Moves, AFormerStoreThatRunsOnVouchesForNoOldFolder) {
   MoveAndGoBack(3);
-  EXPECT_EQ(SetBudget(0.7), 0);
+  SetCaps(1);
+  RunFor(10s);
+  EXPECT_THAT(acknowledged_, testing::IsEmpty());
+  EXPECT_TRUE(StatusAt(coordinators_[0]).hears_too_few());
 }
 
 TEST_P(Moves, NotEvenForAllOfThemUntilTheOperatorSaysSo) {

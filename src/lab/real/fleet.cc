@@ -109,8 +109,11 @@ absl::Status Fleet::Furnish() {
 absl::Status Fleet::Spawn(NodeId node, bool first) {
   const Descriptor log(open(launch_.Log(node).c_str(), O_CREAT | O_WRONLY | O_APPEND | O_CLOEXEC, 0644));
   if (!log) return SystemError("write " + launch_.Log(node).string());
+  std::vector<std::string> command = launch_.Command(node, first);
+  // Whoever empties a folder here is the operator, and says so.
+  if (!first && About(node).kind == Node::Kind::kCoordinator) command.emplace_back("--accept-loss");
   absl::StatusOr<Process> process =
-      Process::Start(launch_.Command(node, first), launch_.placement.sites[node].surroundings, log.get());
+      Process::Start(command, launch_.placement.sites[node].surroundings, log.get());
   if (!process.ok()) return process.status();
   const std::scoped_lock lock(mutex_);
   processes_[node] = *std::move(process);

@@ -5,6 +5,8 @@ namespace tariff::lab::sim {
 void Folder::Attach(Machine& machine, CoordinatorConfig& config) {
   if (!lasts) saved = nullptr;
   config.folder_fails = full;
+  // Whoever empties a folder here is the operator, and says so.
+  config.accepts_loss = true;
   // As from a file: no signature comes back with it.
   config.load = [this](std::optional<uint64_t> fleet) -> absl::StatusOr<SnapshotPtr> {
     if (damaged) return absl::DataLossError("the folder is damaged");

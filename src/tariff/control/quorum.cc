@@ -140,9 +140,9 @@ std::string Quorum::Shortfall(Time now) const {
   if (store_is_former_ && !trusted()) text += "; the fleet has moved to another store (check --store)";
   tell(name() + " does not hear ", silent, " (check --peers, and start a lost one again under its name)");
   tell("", doubting, " restarted, and must hear the others, since the store may have gone back too");
-  tell("the folder of ", empty, " was empty and has yet to catch up");
+  tell("the folder of ", empty, " was empty, and may have held a change");
   tell("the folder of ", damaged, " is damaged or cannot be read (see its log)");
-  tell("the folder of ", voteless, " takes no writes");
+  tell("the folder of ", voteless, " takes no writes, or was empty and has yet to catch up");
   if (mesh_.snapshot() && doubting.size() + empty.size() + damaged.size() > 0 && CanRestore(now)) {
     absl::StrAppend(&text, "; to go on without any change that is missing, run ",
                     CommandToKeep(mesh_.snapshot()->state()));

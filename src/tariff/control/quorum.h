@@ -155,7 +155,7 @@ class Quorum {
   size_t Count(const Members::Beats& words, bool itself, BeatTest passes) const;
   bool trusted() const { return folder_ == Folder::kTrusted; }
   bool Votes() const { return !save_fails_ && (trusted() || HasHeardAll()); }
-  bool DoubtsFolder() const { return !trusted() && OwnFault() == wire::Beat::NO_FAULT && !save_fails_; }
+  bool DoubtsFolder() const { return folder_ == Folder::kMayBeOld && !save_fails_; }
   wire::Beat::FolderFault OwnFault() const;
   Showings WithOwn(Showings showings) const;
   void NoteHeard(const Peer& colleague);

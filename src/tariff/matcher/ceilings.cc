@@ -15,7 +15,7 @@ constexpr double kStep = 0.02;
 // By pool: the share of their lanes that its hosts need, if each product's hosts are equally busy with it.
 std::map<int, double> NeededShares(std::span<const CeilingHost> hosts, std::span<const CrewNeed> needs) {
   std::map<int, double> lanes;
-  for (const CeilingHost& host : hosts) lanes[host.pool] += host.lanes;
+  for (const CeilingHost& host : hosts) lanes[host.pool] += host.lanes.amount;
   std::map<int, double> means;
   std::map<int, double> shares;
   for (const CrewNeed& need : needs) {
@@ -37,17 +37,17 @@ std::vector<float> SpreadCeiling(float ceiling, double most, std::span<const Cei
                                  std::span<const CrewNeed> needs) {
   std::map<int, double> shares = NeededShares(hosts, needs);
   std::vector<double> gaps;
-  double lacking = 0;
-  double spare = 0;
+  budget::WeightedLanes lacking;
+  budget::WeightedLanes spare;
   for (const CeilingHost& host : hosts) {
     const double needed = std::min(kStep * std::max(std::ceil(shares[host.pool] / kStep), 1.0), most);
     const double gap = gaps.emplace_back(needed > ceiling || host.can_give ? needed - ceiling : 0);
-    (gap > 0 ? lacking : spare) += std::abs(gap) * host.lanes;
+    (gap > 0 ? lacking : spare) += host.lanes * host.weight * std::abs(gap);
   }
-  const double moved = std::min(lacking, spare);
+  const budget::WeightedLanes moved = std::min(lacking, spare);
   std::vector<float> ceilings(hosts.size(), ceiling);
-  for (size_t host = 0; moved > 0 && host < hosts.size(); ++host)
-    ceilings[host] += static_cast<float>(gaps[host] * moved / (gaps[host] > 0 ? lacking : spare));
+  for (size_t host = 0; moved.amount > 0 && host < hosts.size(); ++host)
+    ceilings[host] += static_cast<float>(moved * gaps[host] / (gaps[host] > 0 ? lacking : spare));
   return ceilings;
 }
 

@@ -5,6 +5,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "tariff/frame/host_load.h"
 #include "tariff/matcher/ceilings.h"
+#include "tariff/policy/lane_weights.h"
 
 namespace tariff {
 namespace {
@@ -56,8 +57,10 @@ bool Roster::SetCeiling(Time now, float ceiling, const PoolNeeds& needs) {
       if (member.peer == nullptr) continue;
       if (ceiling > 0 && member.own && member.permitted) {
         sharing.push_back(place);
-        hosts.push_back(
-            {PoolAt(place), View(place).lanes, View(place).usable && !member.attendance.Silent(now)});
+        hosts.push_back({PoolAt(place),
+                         {View(place).lanes},
+                         {LaneWeight(snapshot_->policy(), pools_[index].hardware)},
+                         View(place).usable && !member.attendance.Silent(now)});
       } else {
         set(place, ceiling);
       }

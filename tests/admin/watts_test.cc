@@ -106,6 +106,37 @@ TEST_F(WattsTest, NorDoHostsThatComeWithThem) {
   EXPECT_THAT(Apply(file), HasSubstr("the budget of east at 0.05 kW"));
 }
 
+// The west has both classes, so a change of watts moves lanes to one of them.
+TEST_F(WattsTest, NoChangeOfWattsLiftsACapUnasked) {
+  const std::vector<std::string> caps = {
+      "set_cap { name: 'heat' share: 0.3 }",
+      "set_cap { name: 'heat' region: 'west' share: 0.3 start: 4000000000 }", "budget { share: 0.3 }",
+      "budget { region: 'west' share: 0.3 }"};
+  const wire::Policy stated = WithWatts(10, 400);
+  const std::vector<std::pair<wire::Policy, wire::Policy>> changes = {
+      {stated, SamplePolicy()}, {SamplePolicy(), stated}, {stated, WithWatts(10, 20)}};
+  for (const std::string& cap : caps) {
+    for (const auto& [from, to] : changes) {
+      stored_ = Snapshot::Make(FirstState(from)).value();
+      ASSERT_EQ(Submit(cap), "");
+      wire::Policy file = stored_->policy();
+      file.clear_power_caps();
+      *file.mutable_classes() = to.classes();
+      EXPECT_THAT(Apply(file), HasSubstr("error: this would let the class ")) << cap;
+      EXPECT_THAT(Apply(file, /*deliberate=*/true), testing::Not(HasSubstr("error"))) << cap;
+    }
+  }
+}
+
+TEST_F(WattsTest, NorDoLowerOnesLiftAnAmountInKilowatts) {
+  ASSERT_EQ(Apply(WithWatts(10, 400)), "");
+  ASSERT_EQ(Submit("budget { region: 'east' share: 1 }"), "");
+  ASSERT_EQ(Submit("set_cap { name: 'grid' kw: 1 }"), "");
+  EXPECT_THAT(Apply(WithWatts(10, 200, stored_->policy())),
+              HasSubstr("let the class new run more lanes under the cap grid"));
+  EXPECT_THAT(Apply(WithWatts(10, 800, stored_->policy())), testing::Not(HasSubstr("error")));
+}
+
 TEST_F(WattsTest, TheCensusCountsANodeThatKeepsTheFormerWattsAtItsWorst) {
   ASSERT_EQ(Apply(WithWatts(100, 400)), "");
   ASSERT_EQ(Submit("budget { region: 'east' kw: 0.5 }"), "");

@@ -57,7 +57,9 @@ def test_a_cap_counts_kilowatts_once_the_classes_state_watts(fleet) -> None:
         return east["power"]["budget_kw"] == pytest.approx(0.3) and 270 < allowed < 303
 
     with fleet.load():
-        fleet.tariff("policy", "apply", edited_policy(fleet, with_watts), "--wait")
+        file = edited_policy(fleet, with_watts)
+        assert "more lanes under the cap heatwave" in fleet.tariff("policy", "apply", file, check=False).stderr
+        fleet.tariff("policy", "apply", file, "--exact", "--wait")
         done = fleet.tariff("cap", "set", "grid", 0.3, "--kw", "--region", "east", "--wait")
         assert "little power" not in done.stderr
         await_status(fleet, holds, "allowances of 300 W")

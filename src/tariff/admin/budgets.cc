@@ -1,8 +1,10 @@
 #include "tariff/admin/budgets.h"
 
 #include <algorithm>
+#include <map>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/admin/power_caps.h"
 #include "tariff/policy/budgets.h"
 #include "tariff/policy/lane_weights.h"
 #include "tariff/policy/named.h"
@@ -97,6 +99,21 @@ std::optional<double> InOtherUnit(const Policy& old, const Policy& policy, const
   return name.empty() ? Stated(old) : region != nullptr ? Stated(*region) : std::nullopt;
 }
 
+// The caps that limit anything, also those that wait, by a phrase for each.
+std::map<std::string, budget::WeightedLanes> ListCaps(Policy policy) {
+  std::map<std::string, budget::WeightedLanes> caps;
+  for (const Policy::PowerCap& cap : policy.power_caps()) {
+    if (!cap.has_share() || cap.share() < 1) caps["the cap " + cap.name()] = {LanesOf(policy, cap)};
+  }
+  policy.clear_power_caps();
+  const std::vector<std::optional<double>> budgets = CapLanes(policy);
+  for (int scope = 0; scope <= policy.regions_size(); ++scope) {
+    const std::string whose = scope < policy.regions_size() ? policy.regions(scope).name() : "the fleet";
+    if (budgets[scope]) caps["the budget of " + whose] = {*budgets[scope]};
+  }
+  return caps;
+}
+
 }  // namespace
 
 double InUnit(const Policy& policy, double weighted_lanes) {
@@ -186,6 +203,32 @@ std::optional<std::string> FindRaise(const Policy& old, const Policy& policy) {
     const Policy::Cell* was = Named(old.cells(), cell.name());
     if (was != nullptr && was->region() != cell.region() && Find(before, was->region())->divided)
       return absl::StrCat("take cell ", cell.name(), " out of the budget of ", was->region());
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> FindLiftByWatts(const Policy& old, const Policy& policy) {
+  const auto has_other_watts = [&](const Policy::HardwareClass& hardware) {
+    const Policy::HardwareClass* was = Named(old.classes(), hardware.name());
+    return was != nullptr && was->watts() != hardware.watts();
+  };
+  if (StatesWatts(old) == StatesWatts(policy) && std::ranges::none_of(policy.classes(), has_other_watts))
+    return std::nullopt;
+  const std::map<std::string, budget::WeightedLanes> caps = ListCaps(policy);
+  for (const auto& [name, before] : ListCaps(old)) {
+    const auto after = caps.find(name);
+    if (after == caps.end()) continue;
+    for (const Policy::HardwareClass& hardware : policy.classes()) {
+      const auto lanes = [&](const Policy& stating, budget::WeightedLanes cap) {
+        return cap / budget::Weight{LaneWeight(stating, hardware.name())};
+      };
+      // Nothing says what a new class would have counted for.
+      const bool compares = Named(old.classes(), hardware.name()) != nullptr;
+      if (compares ? lanes(policy, after->second) > lanes(old, before) * kRounding
+                   : StatesWatts(old) != StatesWatts(policy))
+        return absl::StrCat("let the class ", hardware.name(), " run more lanes under ", name,
+                            ", by a change of `watts`");
+    }
   }
   return std::nullopt;
 }

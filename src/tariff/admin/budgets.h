@@ -26,4 +26,8 @@ std::vector<std::string> KeepCuts(const wire::Policy& old, wire::Policy& policy)
 // A budget that `policy` states above that of `old`, as in "raise fleet_budget from 0.5 to 1".
 std::optional<std::string> FindRaise(const wire::Policy& old, const wire::Policy& policy);
 
+// A cap holds in the watts or lanes that it was set in. This finds one that the watts of `policy`, or its
+// lack of them, lift for some class, as in "let the class gpu run more lanes under the cap grid".
+std::optional<std::string> FindLiftByWatts(const wire::Policy& old, const wire::Policy& policy);
+
 }  // namespace tariff

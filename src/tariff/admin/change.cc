@@ -173,9 +173,11 @@ absl::Status CheckRequest(const wire::State& current, const Request& request) {
 }
 
 // A file states every budget, if only by default, so an old one would lift a cut that its author never saw.
-absl::Status CheckBudgets(const Request& request, const wire::State& current) {
+// `next` is the policy that it makes, with the caps that were kept.
+absl::Status CheckBudgets(const Request& request, const wire::State& current, const Policy& next) {
   if (!request.has_apply() || request.apply().exact() || request.has_if_version()) return absl::OkStatus();
   std::optional<std::string> raise = FindRaise(current.policy(), request.apply().policy());
+  if (!raise) raise = FindLiftByWatts(current.policy(), next);
   if (const auto cap =
           ChangedPowerCap(request.time(), AsStated(current.policy()), AsStated(request.apply().policy())))
     raise = "change the cap " + *cap;
@@ -263,7 +265,7 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   if (absl::Status held = ListFreedFloors(request, current.state(), *result); !held.ok()) return held;
   if (absl::Status spared = CheckSparesRollouts(request, current.policy(), *proposal.policy); !spared.ok())
     return spared;
-  if (absl::Status safe = CheckBudgets(request, current.state()); !safe.ok()) return safe;
+  if (absl::Status safe = CheckBudgets(request, current.state(), *proposal.policy); !safe.ok()) return safe;
 
   if (IsRejected(current.state(), request))
     return absl::FailedPreconditionError(

@@ -1,6 +1,5 @@
 #include "tariff/budget/census.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -22,6 +21,15 @@ namespace {
 using namespace std::chrono_literals;
 using enum Attendance::Presence;
 
+// From a matcher that last reached the coordinators at `heard_at`.
+wire::Beat BeatAt(Duration now, Duration heard_at, uint64_t generation = 0) {
+  wire::Beat beat;
+  beat.set_generation(generation);
+  beat.set_echo_us(Stamp(Time(now)));
+  beat.set_unheard_us((now - heard_at).count());
+  return beat;
+}
+
 // One region, its stored state and its planner's census. Silent nodes can all reach each other.
 class Region {
  public:
@@ -34,6 +42,7 @@ class Region {
     double cap = HUGE_VAL;
     Attendance::Presence presence = kHeard;
     bool runs = true;
+    Fence fence{};
   };
 
   explicit Region(int early_takes = 10) : early_takes_(early_takes) {
@@ -98,9 +107,14 @@ class Region {
       if (node.lanes == 0)
         attendance.matchers.push_back(
             {std::to_string(node.id), node.presence, node.version, 0, node.version});
+      if (node.lanes == 0) continue;
+      wire::Beat beat = BeatAt(now.time_since_epoch(), now.time_since_epoch(), stored().generation());
+      beat.set_version(state_.version());
+      node.fence.OnOwnMatcher(beat);
+      Attendance::Host host{node.id, node.presence, node.first, node.lanes};
+      host.resumed_version = node.fence.returned_version();
       // As if each had just changed its matcher.
-      if (node.lanes > 0)
-        attendance.hosts.insert(attendance.hosts.end(), 2, {node.id, node.presence, node.first, node.lanes});
+      attendance.hosts.insert(attendance.hosts.end(), 2, host);
     }
     census_.value().Take(
         now_, {.change = Version{state_.change().version()}, .generation = Version{stored().generation()}},
@@ -276,15 +290,6 @@ TEST(Census, ARestoreLeavesNoDoubtAboutHostsThatHadBeenReplacedBeforeIt) {
   EXPECT_EQ(census.DoubtedLanes(), 0);
 }
 
-// From a matcher that last reached the coordinators at `heard_at`.
-wire::Beat BeatAt(Duration now, Duration heard_at, uint64_t generation = 0) {
-  wire::Beat beat;
-  beat.set_generation(generation);
-  beat.set_echo_us(Stamp(Time(now)));
-  beat.set_unheard_us((now - heard_at).count());
-  return beat;
-}
-
 TEST(Census, CountsEveryReplacedHostAndMatcherThatTheFenceLetsMeet) {
   for (const bool matcher_first : {true, false}) {
     for (Duration gap = 0s; gap < 15s; gap += 1s) {
@@ -309,16 +314,16 @@ TEST(Census, CountsEveryReplacedHostAndMatcherThatTheFenceLetsMeet) {
 // Nodes are cut off, are replaced and return at random. All that are cut off hear each other's beats.
 class Straggling {
  public:
-  explicit Straggling(uint64_t seed) : random_(Random::Mix(seed)) {}
+  Straggling(uint64_t seed, bool dropped_hosts_return)
+      : random_(Random::Mix(seed)), dropped_hosts_return_(dropped_hosts_return) {}
 
   void Step() {
     Region::Node& node = region_.nodes()[random_.Next() % region_.nodes().size()];
     const uint64_t move = random_.Next() % 40;
     if (move < 4) node.presence = kSilent;
-    // KnownBugOfTheCensus has the hosts that return after they were dropped.
     const auto known = stragglers_.find(node.id);
     const bool counted = known != stragglers_.end() && now() < known->second.heard_at + Fence::kTogether;
-    if (move == 4 && (node.lanes == 0 || counted)) node.presence = kHeard;
+    if (move == 4 && (node.lanes == 0 || counted || dropped_hosts_return_)) node.presence = kHeard;
     if (move == 5) region_.RestartCoordinators();
     if (move > 5 && move < 10 && node.presence == kSilent) region_.Start(node.lanes);
     for (const Region::Node& it : region_.nodes()) {
@@ -382,23 +387,28 @@ class Straggling {
   }
 
   Random random_;
+  bool dropped_hosts_return_;
   Region region_;
   std::map<uint64_t, Straggler> stragglers_;
 };
 
-TEST(Census, CountsEveryHostThatTheFenceLetsWorkHoweverNodesStraggle) {
+void ExpectStragglersCounted(bool dropped_hosts_return) {
   int apart = 0;
   for (uint64_t seed = 0; seed < 6000; ++seed) {
     SCOPED_TRACE(seed);
-    Straggling straggling(seed);
+    Straggling straggling(seed, dropped_hosts_return);
     for (uint64_t step = 0; step < 20 + seed % 100; ++step) straggling.Step();
     apart += straggling.CutAndCheck() ? 1 : 0;
   }
   EXPECT_GT(apart, 100);
 }
 
+TEST(Census, CountsEveryHostThatTheFenceLetsWorkHoweverNodesStraggle) { ExpectStragglersCounted(false); }
+
+TEST(Census, DoesSoThoughHostsReturnThatItHasDropped) { ExpectStragglersCounted(true); }
+
 // The row has only a sum of lanes, and both hosts began before it was stored.
-TEST(KnownBugOfTheCensus, ANewPlannerTakesADroppedHostThatReturnsForASilentOne) {
+TEST(Census, ANewPlannerTakesNoDroppedHostThatReturnsForASilentOne) {
   Region region;
   region.nodes()[4].presence = kSilent;
   region.Start(4);
@@ -409,7 +419,23 @@ TEST(KnownBugOfTheCensus, ANewPlannerTakesADroppedHostThatReturnsForASilentOne) 
   region.RestartCoordinators();
   region.SetCap(5);
   region.Run(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(region.Counted(), region.TrueLanes()), "Counted");
+  EXPECT_GE(region.Counted(), region.TrueLanes());
+}
+
+TEST(Census, IsStoredAgainAtOnceIfAHostCatchesUpOnlyWithTheVersionThatCountsIt) {
+  wire::Census row;
+  Census census(Time(1h), row);
+  Attendance attendance{.matchers = {{.name = "a"}}};
+  attendance.hosts.push_back({.process = 7, .presence = kSilent, .first_version = Version{3}, .lanes = 2});
+  census.Take(Time(1h), {.version = Version{3}}, attendance);
+  census.Update(Version{4}, row);
+  attendance.hosts = {{.process = 7, .first_version = Version{4}, .lanes = 2}};
+  row.set_most_lanes(2);
+  census.Take(Time(1h + 1s), {.version = Version{4}}, attendance);
+  EXPECT_EQ(census.Update(Version{5}, row), Census::News::kUrgent);
+  Census successor(Time(2h), row);
+  successor.Take(Time(2h), {.version = Version{6}}, attendance);
+  EXPECT_EQ(successor.SilentLanes(), 0);
 }
 
 TEST(Fence, KeepsAHostWithItsMatchersThroughADayWithoutCoordinatorsThoughClocksDrift) {
@@ -442,15 +468,15 @@ TEST(Census, ANewPlannerKnowsTheClassesOfHostsThatItNeverHeard) {
 
   Census second(Time(2h), row);
   second.Take(Time(2h), {.weighted = true}, Heard({1, 3}));
-  EXPECT_DOUBLE_EQ(HeaviestOf(9, second.SilentClasses(), weights), 1.2);
+  EXPECT_DOUBLE_EQ(HeaviestOf({9}, second.SilentClasses(), weights).amount, 1.2);
 
   // So it was stored before the classes stated watts.
   row.clear_classes();
   Census third(Time(3h), row);
   third.Take(Time(3h), {.weighted = true}, Heard({1, 3}));
   third.Update(Version{3}, row);
-  EXPECT_DOUBLE_EQ(HeaviestOf(9, third.SilentClasses(), weights), 9);
-  EXPECT_DOUBLE_EQ(HeaviestOf(18, ClassesOf(row), weights), 10.2);
+  EXPECT_DOUBLE_EQ(HeaviestOf({9}, third.SilentClasses(), weights).amount, 9);
+  EXPECT_DOUBLE_EQ(HeaviestOf({18}, ClassesOf(row), weights).amount, 10.2);
 }
 
 TEST(Census, CardsInThePlaceOfProcessorsAreStoredAtOnce) {

@@ -383,12 +383,12 @@ void Fleet::Plan(size_t id) {
     regions.push_back({std::to_string(region), find(region), favoured ? 3. : 1.});
   }
   for (auto& [scope, giver] : givers) {
-    std::map<std::string, double> silent;
+    std::map<std::string, WeightedLanes> silent;
     const Budget& budget = node.state->caps.at(scope);
     for (int region = 0; region < options_.regions && !Confirmed(scope, budget); ++region) {
       const std::string name = std::to_string(region);
-      silent[name] = std::min(giver.SilentShare(now, name) * budget.loosest,
-                              kHostBudget * static_cast<double>(All(Kind::kHost, region).size()));
+      silent[name].amount = std::min(giver.SilentShare(now, name) * budget.loosest,
+                                     kHostBudget * static_cast<double>(All(Kind::kHost, region).size()));
     }
     giver.SetSilentSpend(std::move(silent));
   }

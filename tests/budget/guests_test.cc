@@ -21,23 +21,26 @@ class Guests : public testing::Test {
   Guests() {
     heir_.OnVersion(now_, {Cap{Version{1}, kFloor, {}}, {}}, kSublease);
     now_ += 2s;
-    for (Spender& host : hosts_) {
-      host.MoveTo("owner");
-      wire::Deposit deposit;
-      deposit.set_session(host.Show(now_).value().id());
-      deposit.set_number(1);
-      deposit.set_answers_us(Stamp(now_));
-      deposit.set_until_us(Stamp(now_ + kEscrowTerm));
-      wire::Escrow& will = *deposit.add_escrows();
-      will.mutable_cap()->set_since(1);
-      will.mutable_terms()->set_floor(1);
-      will.mutable_terms()->set_per_lane(1);
-      will.mutable_terms()->set_spread(1);
-      will.set_floor_until_us(Stamp(now_ + kFloorTerm));
-      will.set_lanes(2);
-      will.add_heirs(HeirId("heir"));
-      host.OnDeposit(now_, deposit);
-    }
+    for (Spender& host : hosts_) Bequeath(host, "owner", 1, 2);
+  }
+
+  // The owner's will counts so many lanes.
+  void Bequeath(Spender& host, const std::string& owner, double floor, uint32_t lanes) {
+    host.MoveTo(owner);
+    wire::Deposit deposit;
+    deposit.set_session(host.Show(now_).value().id());
+    deposit.set_number(1);
+    deposit.set_answers_us(Stamp(now_));
+    deposit.set_until_us(Stamp(now_ + kEscrowTerm));
+    wire::Escrow& will = *deposit.add_escrows();
+    will.mutable_cap()->set_since(1);
+    will.mutable_terms()->set_floor(floor);
+    will.mutable_terms()->set_per_lane(1);
+    will.mutable_terms()->set_spread(1);
+    will.set_floor_until_us(Stamp(now_ + kFloorTerm));
+    will.set_lanes(lanes);
+    will.add_heirs(HeirId("heir"));
+    host.OnDeposit(now_, deposit);
   }
 
   // Returns the host's session.
@@ -73,6 +76,18 @@ TEST_F(Guests, WaitForThePartThatLodgersStillHave) {
   now_ += kSublease;
   EXPECT_EQ(Lease(guest), kFloor / 2);
   EXPECT_EQ(Lease(lodger), kFloor / 2);
+}
+
+// The planner grants a floor again once its own hosts have moved on, whoever else is still lent it.
+TEST_F(Guests, AreLentNoFloorOfAnotherOwner) {
+  Spender rich(1, 3);
+  Spender poor(1, 4);
+  Bequeath(rich, "one", 0.8, 1);
+  Bequeath(poor, "other", 0.2, 1);
+  Bring(rich, /*lodges=*/false, 0);
+  const uint64_t guest = Bring(poor, /*lodges=*/false, 1);
+  heir_.Update(now_);
+  EXPECT_NEAR(Lease(guest), 0.2 * kFloor, 1e-9);
 }
 
 }  // namespace

@@ -54,8 +54,9 @@ class LeaseRules : public testing::Test {
     cap.set_since(1);
     return cap;
   }
-  Lender Matcher(const std::string& name, std::optional<Opening> opening = {}) {
-    Lender lender(now_, {name, "east", ++processes_});
+  Lender Matcher(const std::string& name, std::optional<Opening> opening = {},
+                 const std::string& address = "here") {
+    Lender lender(now_, {name, "east", ++processes_, address});
     lender.OnVersion(now_, {Cap{Version{1}, kCap, opening}}, kLongest);
     return lender;
   }
@@ -300,19 +301,52 @@ TEST_F(LeaseRules, ASecondRetirementWaitsAgainForAnHeirThatWasHeard) {
   EXPECT_EQ(PoolOfB(successor, 2s), kCap);
 }
 
-using KnownBugOfNamesakes = LeaseRules;
+class Namesakes : public LeaseRules {
+ protected:
+  // The first `a` is only cut off with its host. Returns what the two lend after the first one's lease.
+  double LeasedByBoth(const std::string& address) {
+    Lender first = std::exchange(a_, Matcher("a", {}, address));
+    Spender first_host = std::exchange(host_, Spender(16, 3));
+    host_.MoveTo("a");
+    uint64_t session = 0;
+    for (const Time end = now_ + 2 * kLeaseTerm; now_ < end; Settle(50ms, kCap, kCap / 2))
+      session = Beat(first_host, first);
+    return first.Lease(now_, session, kSublease).lanes() + a_.Lease(now_, session_, kSublease).lanes();
+  }
+};
 
-// The first `a` is only cut off with its host, but the planner cannot tell that from the loss of their
-// machine.
-TEST_F(KnownBugOfNamesakes, AMatcherInTheNameOfOneThatIsCutOffFreesItsFloor) {
-  Lender first = std::exchange(a_, Matcher("a"));
-  Spender first_host = std::exchange(host_, Spender(16, 3));
-  host_.MoveTo("a");
-  uint64_t session = 0;
-  for (const Time end = now_ + 2 * kLeaseTerm; now_ < end; Settle(50ms, kCap, kCap / 2))
-    session = Beat(first_host, first);
-  const double leased =
-      first.Lease(now_, session, kSublease).lanes() + a_.Lease(now_, session_, kSublease).lanes();
+TEST_F(Namesakes, AtAnotherAddressGetOnlyWhatTheFirstOneCannotSpend) {
+  EXPECT_NEAR(LeasedByBoth("there"), kCap, 1e-6);
+}
+
+TEST_F(Namesakes, AreKnownToTheNextPlanner) {
+  const wire::Floors before = giver_.Propose(now_).value();
+  giver_.OnVersion(now_, kCap, before);
+  LeasedByBoth("there");
+  for (const wire::Floors& stored : {before, giver_.Propose(now_).value()}) {
+    Giver successor(now_, {Version{++processes_}, now_}, CapId(), kCap, stored);
+    for (const Time end = now_ + 2 * kLeaseTerm; now_ < end; now_ += 50ms) {
+      Beat(host_, a_);
+      Report(a_, successor);
+      Report(b_, successor);
+      successor.Aim("a", kCap, 0);
+      Deliver(Grants(successor));
+    }
+    EXPECT_LE(a_.Pool(now_), kCap / 2);
+  }
+}
+
+TEST_F(Namesakes, ThatHaveAllOfTheFirstOnesHostsGetAll) {
+  a_ = Matcher("a", {}, "there");
+  Settle(2 * kEscrowTerm, kCap, kCap / 2);
+  EXPECT_NEAR(a_.Pool(now_), kCap, 1e-6);
+}
+
+using KnownBugOfNamesakes = Namesakes;
+
+// The planner cannot tell that from a reboot of the machine of both the matcher and its host.
+TEST_F(KnownBugOfNamesakes, AMatcherInTheNameAndAtTheAddressOfOneThatIsCutOffFreesItsFloor) {
+  const double leased = LeasedByBoth("here");
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(leased, kCap), "leased");
 }
 

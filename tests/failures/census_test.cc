@@ -48,6 +48,61 @@ TEST(UnconfirmedCut, OfACapIsMadeUpForByCoordinatorsThatHaveRestarted) {
   EXPECT_LE(trial.MostLanes(13s, 24s), 1.05 * 3.5);
 }
 
+TEST(UnconfirmedCut, IsMadeUpForAtEveryMomentOfATakeover) {
+  Reshaping trial(TwoRegions(30s), WithFirstPolicy(CapAt(7)));
+  trial.Until(6s);
+  trial.CutOffCell(kWest);
+  trial.Until(13s);
+  trial.Edit(CapAt(3));
+  trial.Until(16s);
+  const auto east_allowance = [&] {
+    double lanes = 0;
+    for (const NodeId host : trial.cell(kEast).hosts) lanes += trial.Metric(host, "tariff_host_allowance");
+    return lanes;
+  };
+  const double before = east_allowance();
+  double most = 0;
+  for (const Duration end : {20s, 24s, 28s}) {
+    for (const NodeId node : trial.All(Kind::kCoordinator)) {
+      if (trial.run().fleet().layout().nodes[node].name == trial.newest().plan().planner())
+        trial.Restart({node});
+    }
+    for (; trial.run().now() < end; trial.Until(trial.run().now() + 10ms))
+      most = std::max(most, east_allowance());
+  }
+  EXPECT_LE(most, 1.1 * before);
+}
+
+// The hosts that are cut off keep the lanes that they had, or take a raise that they cannot report.
+TEST(UnconfirmedCut, CountsSilentHostsByTheMostLanesThatTheyMayHaveBeenGiven) {
+  const auto lanes = [](uint32_t count) {
+    return [count](wire::Policy& policy) { policy.mutable_classes(0)->set_lanes(count); };
+  };
+  const Scenario scenario = Script(18s, R"(
+    classes.wide = { lanes = 4, speed = { light = 1, medium = 1, large = 1, rerank = 1 } }
+    regions.east = { hosts = { wide = 4 }, rate = 150, rtt_ms = { west = 10 } }
+    regions.west = { hosts = { wide = 1 }, rate = 150 })");
+  for (const bool raised : {false, true}) {
+    SCOPED_TRACE(raised);
+    Reshaping trial(scenario, WithFirstPolicy(lanes(raised ? 1 : 4)));
+    trial.Until(6s);
+    if (raised) {
+      trial.Edit(lanes(4));
+      trial.Until(trial.run().now() + 30ms);
+      trial.Restart(trial.All(Kind::kCoordinator));
+    }
+    trial.CutOffCell(kWest);
+    if (raised) trial.Until(10s);
+    trial.Edit([&](wire::Policy& policy) {
+      lanes(1)(policy);
+      policy.set_fleet_budget_lanes(4.6);
+    });
+    trial.run().Finish();
+    EXPECT_GT(trial.Lanes(14s, 18s, kWest), 2);
+    EXPECT_LE(trial.MostLanes(14s, 18s), 1.05 * 4.6);
+  }
+}
+
 TEST(UnconfirmedCut, IsMadeUpForIfItUndoesARaiseThatWasNeverReported) {
   Reshaping trial(TwoRegions(19s), WithFirstPolicy(CapAt(5)));
   trial.Until(6s);

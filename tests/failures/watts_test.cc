@@ -1,4 +1,5 @@
 // Caps on classes that draw unlike power. The scenario's watts are the true ones, whatever the policy states.
+#include "failures/known.h"
 #include "failures/reshaping.h"
 #include "lab/random_faults.h"
 
@@ -157,7 +158,43 @@ TEST(Watts, ARegionThatMissedAFirstCapCountsForWhatItsClassesDraw) {
   EXPECT_GT(MeanWatts(trial, 16s, 20s), 0.85 * kShare * kAllWatts);
 }
 
-TEST(Watts, ATimedCapBeginsWithoutTheStore) {
+// Spreads count plain lanes, and the processors have six sevenths of those.
+TEST(KnownBugOfWatts, WithoutAPlannerLostProcessorsIdleMoreOfAFloorThanTheyDrew) {
+  Reshaping trial(Capped(20s));
+  trial.Until(8s);
+  trial.Kill(trial.All(Kind::kCoordinator));
+  trial.Until(16s);
+  for (const NodeId host : trial.All(Kind::kHost)) {
+    if (trial.run().fleet().layout().nodes[host].hardware != kCard) trial.Kill({host});
+  }
+  trial.run().Finish();
+  const double left = MeanWatts(trial, 15s, 16s) - 3 * 3 * 4 * 10;
+  EXPECT_LE(MostWatts(trial, 2s, 20s), 1.05 * kShare * kAllWatts);
+  KNOWN_TO_FAIL(EXPECT_GT(MeanWatts(trial, 18s, 20s), 0.9 * left));
+}
+
+// The cards of the west go on drawing ten times what the heaviest class that is left does.
+TEST(Watts, ARegionThatMissedTheRemovalOfItsClassCountsForWhatThatDraws) {
+  Reshaping trial(Script(18s, R"(
+    classes.card = { lanes = 1, watts = 100, speed = { light = 1, medium = 1, large = 1, rerank = 1 } }
+    classes.cpu = { lanes = 4, watts = 10, speed = { light = 1, medium = 1, large = 1, rerank = 1 } }
+    regions.east = { hosts = { cpu = 4 }, rate = 600, rtt_ms = { west = 10 } }
+    regions.west = { hosts = { card = 1 }, rate = 100 })"));
+  trial.Until(6s);
+  trial.CutOffCell(kWest);
+  trial.Until(9s);
+  trial.Edit([](wire::Policy& policy) {
+    policy.mutable_classes()->DeleteSubrange(kCard, 1);
+    policy.mutable_regions(kWest)->clear_hosts();
+    policy.set_fleet_budget_kw(0.15);
+  });
+  trial.run().Finish();
+  EXPECT_GT(trial.Sum(14s, 15s, kWest).joules, 70);
+  EXPECT_LE(MostWatts(trial, 12s, 18s), 1.05 * 150);
+}
+
+// It begins at 12 s, and the store is down from 7 s on.
+void RunIntoAnOverdueCap(const Scenario& scenario, double kw, const std::function<void(Trial&)>& check) {
   constexpr int64_t kNoon = 1'900'000'000;
   const auto clock = std::make_shared<sim::Simulation*>();
   sim::Options options;
@@ -165,20 +202,41 @@ TEST(Watts, ATimedCapBeginsWithoutTheStore) {
     config.unix_ms = [clock] { return 1000 * kNoon + (*clock != nullptr ? (*clock)->now() / 1ms : 0); };
     return MakeCoordinator(std::move(config), network, store);
   };
-  Reshaping trial(Script(18s, kMixed), options);
+  Reshaping trial(scenario, options);
   *clock = &trial.run();
   trial.Until(5s);
   wire::ChangeRequest change;
   change.mutable_set_cap()->set_name("grid");
-  change.mutable_set_cap()->set_kw(1.4);
+  change.mutable_set_cap()->set_kw(kw);
   change.mutable_set_cap()->set_start(kNoon + 12);
   trial.Make(change);
   trial.Until(7s);
   trial.Kill(trial.All(Kind::kStore));
   trial.Finish();
-  EXPECT_LE(MostWatts(trial, 12s, 18s), 1.05 * 1400);
-  EXPECT_GT(MeanWatts(trial, 13s, 18s), 0.85 * 1400);
-  EXPECT_EQ(trial.Unanswered(), 0);
+  check(trial);
+}
+
+TEST(Watts, ATimedCapBeginsWithoutTheStore) {
+  RunIntoAnOverdueCap(Script(18s, kMixed), 1.4, [](Trial& trial) {
+    EXPECT_LE(MostWatts(trial, 12s, 18s), 1.05 * 1400);
+    EXPECT_GT(MeanWatts(trial, 13s, 18s), 0.85 * 1400);
+    EXPECT_EQ(trial.Unanswered(), 0);
+  });
+}
+
+TEST(Watts, AnOverdueCapLendsBusyCardsOnlyTheWattsThatProcessorsLeave) {
+  const Scenario scenario = Script(18s, R"(
+    products.feed = { salt = 1 }
+    products.ads = { salt = 2 }
+    surfaces.home = { product = "feed", share = 0.1, value_median = 1, value_sigma = 0.9 }
+    surfaces.ads = { product = "ads", share = 0.9, value_median = 1, value_sigma = 0.9 }
+    classes.card = { lanes = 1, watts = 400, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["ads"] }
+    classes.cpu = { lanes = 4, watts = 10, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, products = ["feed"] }
+    regions.east = { hosts = { card = 3, cpu = 4 }, rate = 500 })");
+  RunIntoAnOverdueCap(scenario, 0.3, [](Trial& trial) {
+    EXPECT_LE(MostWatts(trial, 12s, 18s), 1.05 * 300);
+    EXPECT_GT(MeanWatts(trial, 13s, 18s), 0.7 * 300);
+  });
 }
 
 }  // namespace

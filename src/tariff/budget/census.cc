@@ -43,21 +43,60 @@ void Census::Note(Time now, const Attendance::Matcher& matcher) {
 
 void Census::Note(Time now, const Attendance::Host& host) {
   const auto [known, added] = hosts_.try_emplace(host.process, Node{host.lanes, now});
-  if (host.presence == kHeard) known->second = {host.lanes, now, true, host.first_version};
-  known->second.hardware = host.hardware;
-  // A host that has yet to get a version stands for none of the stored ones.
-  if (added && host.first_version != Version{} && host.first_version < stored_in_) {
-    unnamed_.lanes = Excess(unnamed_.lanes, host.lanes);
-    uint64_t& own = unnamed_classes_[known->second.hardware];
-    const uint64_t elsewhere = Excess(host.lanes, own);
-    own = Excess(own, host.lanes);
-    unnamed_classes_[""] = Excess(unnamed_classes_[""], elsewhere);
+  const uint64_t before = known->second.lanes;
+  const Version counted_in = added ? basis_.version : known->second.counted_in;
+  if (host.presence == kHeard) {
+    const bool resumed = host.resumed_version != Version{} && host.resumed_version < host.first_version;
+    known->second = {before, now, true, resumed ? host.resumed_version : host.first_version};
   }
+  // A host keeps the lanes that its class had until it shows that it has the change.
+  known->second.lanes =
+      host.presence == kHeard && host.current ? host.lanes : std::max<uint64_t>(before, host.lanes);
+  most_lanes_ = Excess(most_lanes_, Excess(before, known->second.lanes));
+  known->second.hardware = host.hardware;
+  known->second.counted_in = counted_in;
+  Name(now, host, added);
+}
+
+void Census::Name(Time now, const Attendance::Host& host, bool added) {
+  // A restore begins a generation, and drops nobody.
+  const bool dropped_any = basis_.generation > basis_.restore;
+  const Version since = std::max(host.first_version, dropped_any ? host.resumed_version : Version{});
   first_joined_ = std::min(first_joined_, host.first_version);
-  last_joined_ = std::max(last_joined_, host.first_version);
+  last_joined_ = std::max(last_joined_, since);
+  // Its first reports may not have said that it was away.
+  if (const auto named = since >= stored_in_ ? named_.find(host.process) : named_.end();
+      named != named_.end()) {
+    unnamed_.lanes += named->second.lanes;
+    unnamed_classes_[""] += named->second.lanes;
+    named_.erase(named);
+  }
+  // A host that has yet to get a version stands for none of the stored ones.
+  if (!added || host.first_version == Version{} || since >= stored_in_) return;
+  const uint64_t lanes = std::min<uint64_t>(unnamed_.lanes, host.lanes);
+  named_[host.process] = {lanes, now};
+  unnamed_.lanes -= lanes;
+  uint64_t& own = unnamed_classes_[std::string(host.hardware)];
+  const uint64_t elsewhere = Excess(host.lanes, own);
+  own = Excess(own, host.lanes);
+  unnamed_classes_[""] = Excess(unnamed_classes_[""], elsewhere);
+}
+
+// A raise can reach hosts that are not heard.
+void Census::FollowLanes(const ClassLanes& class_lanes) {
+  const double growth = Growth(basis_.class_lanes, class_lanes);
+  if (growth <= 1) return;
+  unnamed_.lanes = Grown(unnamed_.lanes, growth);
+  for (auto& [hardware, lanes] : unnamed_classes_) lanes = Grown(lanes, growth);
+  for (auto& [process, host] : hosts_) {
+    if (const auto own = class_lanes.find(host.hardware); own != class_lanes.end())
+      host.lanes = std::max(host.lanes, own->second);
+  }
 }
 
 void Census::Take(Time now, const Basis& basis, const Attendance& attendance) {
+  FollowLanes(basis.class_lanes);
+  absl::erase_if(named_, [&](const auto& host) { return now >= host.second.heard_at + kTerm; });
   basis_ = basis;
   for (auto& [name, matcher] : matchers_) matcher.heard = false;
   for (auto& [process, host] : hosts_) host.heard = false;
@@ -229,6 +268,17 @@ uint64_t Census::UnconfirmedLanes() const {
   return confirmed_ < basis_.change && (MissesMatchers() || (!counted_ && !heard())) ? SilentLanes() : 0;
 }
 
+std::optional<uint64_t> Census::LanesElsewhere(size_t found) const {
+  if (!counted_ || !all_listed_ || basis_.doubted_lanes) return std::nullopt;
+  uint64_t heard = 0;
+  uint64_t widest = 0;
+  for (const auto& [process, host] : hosts_) {
+    heard += host.heard ? 1 : 0;
+    widest = std::max(widest, host.lanes);
+  }
+  return std::min(lanes_, SilentLanes() + Excess(heard, found) * widest);
+}
+
 double Census::DoubtedLanes() const {
   if (!basis_.doubted_lanes) return 0;
   if (!heard()) return HUGE_VAL;
@@ -272,7 +322,12 @@ Census::News Census::Update(Version next, wire::Census& row) const {
                           most_lanes_ == before.most_lanes() && !class_grown;
   // Hosts that have been replaced can spend only beside a silent matcher.
   const bool covered = lanes_ <= before.lanes() || !MissesMatchers();
-  return same_nodes && covered && !wanted_urgently_ && row.cut() == before.cut() &&
+  // A host that caught up after it was stored would count twice under the next planner.
+  const bool misdated =
+      std::ranges::any_of(hosts_, [&, stored = Version{before.version()}](const auto& host) {
+        return host.second.counted_in < stored && stored <= host.second.joined;
+      });
+  return same_nodes && covered && !misdated && !wanted_urgently_ && row.cut() == before.cut() &&
                  row.has_doubted_lanes() == before.has_doubted_lanes()
              ? News::kCanWait
              : News::kUrgent;

@@ -32,6 +32,10 @@ struct Attendance {
     uint32_t lanes = 0;
     // A name in the planner's version, or empty.
     std::string_view hardware{};
+    // Its report is of the last change, so it no longer goes by earlier lanes of its class.
+    bool current = true;
+    // As in `Beat`.
+    Version resumed_version{};
   };
 
   std::vector<Matcher> matchers;
@@ -57,6 +61,9 @@ class Census {
     Time resumed_at = kLongAgo;
     // The classes state watts, so the row says whose its lanes are.
     bool weighted = false;
+    // Of one host.
+    ClassLanes class_lanes{};
+    Version version{};
   };
   enum class News { kNone, kCanWait, kUrgent };
 
@@ -64,6 +71,7 @@ class Census {
 
   void Take(Time now, const Basis& basis, const Attendance& attendance);
 
+  uint64_t SilentLanes() const;
   // The lanes of the hosts that may be working without the last change.
   uint64_t UnconfirmedLanes() const;
   // The same after a restore that left the census in doubt. Infinite if a matcher of the region is silent.
@@ -72,6 +80,9 @@ class Census {
   ClassLanes SilentClasses() const { return Classes(/*with_heard=*/false); }
   // Whether hosts count that the policy expects, and that it has never heard.
   bool CountsExpected() const { return !counted_ || basis_.doubted_lanes; }
+  // The most lanes that matchers which are not heard can be feeding, if so many hosts have been found in
+  // session with the others. Nothing while it may lack hosts.
+  std::optional<uint64_t> LanesElsewhere(size_t found) const;
   uint64_t heard_lanes() const { return heard_lanes_; }
   bool MissesMatchers() const { return heard_matchers_ < matchers_.size(); }
   bool heard() const { return heard_matchers_ > 0; }
@@ -84,23 +95,28 @@ class Census {
     uint64_t lanes = 0;
     Time heard_at;
     bool heard = false;
+    // The first version of its process, or of the earliest whose session that has resumed.
     Version joined{};
     // Its generation began no earlier than this.
     Time generation_from = kLongAgo;
     // Another matcher fell silent with it, as when the coordinators are lost.
     bool accompanied = false;
     std::string hardware{};
+    // Of a host: the planner's version when it was first counted. Every later row has it.
+    Version counted_in{};
   };
 
   void Note(Time now, const Attendance::Matcher& matcher);
   void Note(Time now, const Attendance::Host& host);
+  // Takes the host for one of the stored ones, or takes that back.
+  void Name(Time now, const Attendance::Host& host, bool added);
+  void FollowLanes(const ClassLanes& class_lanes);
   void FollowGeneration(Time now, const Attendance& attendance);
   void FindCompany();
   bool HasSpareMatchers() const { return matchers_.size() > most_matchers_; }
   bool HasSpareHosts() const { return lanes_ > most_lanes_ && !basis_.doubted_lanes; }
   void DropReplaced(Time now);
   void WantGeneration(Time now);
-  uint64_t SilentLanes() const;
   ClassLanes Classes(bool with_heard) const;
   // Returns whether a class has more hosts at work than the row had.
   bool UpdateClasses(wire::Census& row) const;
@@ -112,7 +128,9 @@ class Census {
   absl::flat_hash_set<uint64_t> left_;
   // Those of the stored lanes whose hosts this planner has not heard. They all began before `stored_in_`.
   Node unnamed_;
-  // The most of those that each class has.
+  // By process: the lanes of those that a host has lately been taken to stand for.
+  absl::flat_hash_map<uint64_t, Node> named_;
+  // The most of `unnamed_` that each class has.
   ClassLanes unnamed_classes_;
   Version stored_in_;
   // Until then, the expected hosts count too.

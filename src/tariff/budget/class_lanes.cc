@@ -1,6 +1,7 @@
 #include "tariff/budget/class_lanes.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 #include <vector>
 
@@ -17,8 +18,9 @@ ClassLanes ClassesOf(const wire::Census& row) {
   return classes;
 }
 
-double HeaviestOf(double lanes, const ClassLanes& most, const LaneWeights& weights) {
-  if (weights.empty()) return lanes;
+WeightedLanes HeaviestOf(PlainLanes plain, const ClassLanes& most, const LaneWeights& weights) {
+  double lanes = plain.amount;
+  if (weights.empty()) return {lanes};
   std::vector<std::pair<double, double>> by_weight;
   for (const auto& [hardware, count] : most) by_weight.emplace_back(WeightOf(weights, hardware), count);
   std::ranges::sort(by_weight, std::greater());
@@ -28,7 +30,20 @@ double HeaviestOf(double lanes, const ClassLanes& most, const LaneWeights& weigh
     weighted += weight * taken;
     lanes -= taken;
   }
-  return weighted + lanes;
+  return {weighted + lanes};
+}
+
+double Growth(const ClassLanes& before, const ClassLanes& after) {
+  double most = 1;
+  for (const auto& [hardware, lanes] : before) {
+    if (const auto later = after.find(hardware); later != after.end() && lanes > 0)
+      most = std::max(most, static_cast<double>(later->second) / static_cast<double>(lanes));
+  }
+  return most;
+}
+
+uint64_t Grown(uint64_t lanes, double growth) {
+  return growth > 1 ? static_cast<uint64_t>(std::ceil(static_cast<double>(lanes) * growth)) : lanes;
 }
 
 }  // namespace tariff::budget

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "tariff/budget/lanes.h"
 #include "tariff/wire/state.pb.h"
 
 namespace tariff::budget {
@@ -26,6 +27,11 @@ ClassLanes ClassesOf(const wire::Census& row);
 
 // The most that so many lanes can weigh, if no class has more of them than `most` says. Any beyond those
 // count in full.
-double HeaviestOf(double lanes, const ClassLanes& most, const LaneWeights& weights);
+WeightedLanes HeaviestOf(PlainLanes lanes, const ClassLanes& most, const LaneWeights& weights);
+
+// The largest factor by which a class that both have has grown, and at least 1.
+double Growth(const ClassLanes& before, const ClassLanes& after);
+// So many lanes times that factor, rounded up.
+uint64_t Grown(uint64_t lanes, double growth);
 
 }  // namespace tariff::budget

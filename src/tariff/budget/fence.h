@@ -47,6 +47,10 @@ class Fence {
     const std::optional<Silence> its = SilenceOf(beat);
     if (!its) return;
     if (beat.unheard_us() == 0 || !heard_at_) {
+      if (heard_at_ && !its->BeganNear(*heard_at_)) back_at_ = its->since;
+      // Its matcher may have been away too, and get the generation a moment later.
+      if (its->since < back_at_ + kNoticed && beat.generation() != generation_)
+        returned_version_ = Version{beat.version()};
       generation_ = beat.generation();
       silences_.clear();
     } else if (!its->BeganNear(*heard_at_)) {
@@ -54,6 +58,8 @@ class Fence {
     }
     heard_at_ = std::max(heard_at_.value_or(its->since), its->since);
   }
+  // The version with which the host came back, if the census may have dropped it while it was away. Else 0.
+  Version returned_version() const { return returned_version_; }
 
  private:
   // A matcher's time without the coordinators, by the host's clock.
@@ -77,6 +83,8 @@ class Fence {
   }
 
   std::optional<Time> heard_at_;
+  Time back_at_ = kLongAgo;
+  Version returned_version_{};
   uint64_t generation_ = 0;
   std::map<std::string, Silence> silences_;
   std::set<std::string> barred_;

@@ -75,9 +75,12 @@ Giver::Giver(Time now, Office office, wire::CapId cap, double lanes, const wire:
     account.lease.Add(now, 1, office_.since + NoShorter(kLeaseTerm));
     account.floor.Add(now, entry.floor(), now + NoShorter(kFloorTerm));
     account.first_entry = entry.floor();
+    account.seat = entry.seat();
+    // Only a planner names heirs, so the one under which the cap began knows them all.
+    if (Number(office_.epoch) < cap_.since()) continue;
     for (const wire::Floors::Entry& other : floors.entries()) {
       if (&other != &entry && other.region() == entry.region() && other.heirs().empty() &&
-          !other.matcher().ends_with(kStandIn) && !entry.matcher().ends_with(kStandIn))
+          NamesAMatcher(other.matcher()) && NamesAMatcher(entry.matcher()))
         account.heirs[HeirId(other.matcher())] = 0;
     }
   }
@@ -99,6 +102,7 @@ Giver::Account& Giver::Open(const std::string& matcher) {
   if (added) {
     account->second.acknowledged = serial_ + 1;
     account->second.id = HeirId(matcher);
+    account->second.stand_in = matcher.ends_with(kStandIn);
   }
   return account->second;
 }
@@ -112,10 +116,7 @@ void Giver::LowerUnheard(Time now, Account& account, double floor) const {
 }
 
 void Giver::PassOn(Time now, const Account& account, double floor) {
-  // Only a planner that has heard a matcher lends it a floor or names it as an heir.
-  const bool first_planner = Number(office_.epoch) < cap_.since();
   for (auto& [matcher, other] : accounts_) {
-    if (first_planner && other.last.matcher().empty()) continue;
     if (floor <= 0 || &other == &account || !other.inherited || !account.heirs.contains(other.id)) continue;
     other.borrowed += floor;
     return other.floor.Add(now, Within(other.floor.At(now) + floor, 1), opened_at_ + NoShorter(kFloorTerm));
@@ -140,6 +141,11 @@ void Giver::FindUnstored(Time now) {
                                    account.Shrunk(now, account.floor.At(now))) > *account.stored + kRounding;
     account.unstored_since = unstored ? std::min(account.unstored_since, now) : kNever;
     borrows_ |= unstored;
+    const double used = account.Shrunk(now, account.floor.At(now));
+    const bool unreleased =
+        std::max(account.Live(now) ? account.aimed_floor : 0, used) > account.released + kRounding;
+    account.unreleased_since = unreleased ? std::min(account.unreleased_since, now) : kNever;
+    account.borrows_released &= used > account.released + kRounding;
   }
 }
 
@@ -158,6 +164,22 @@ double Giver::Covered(Time now, const Account& account) const {
   return *account.stored + (account.unstored_since <= now - kUnstored ? spare : 0);
 }
 
+double Giver::Released(Time now, const Account& account) const {
+  if (account.released >= 1) return 1;
+  double spare = 0;
+  bool lent = false;
+  for (const auto& [matcher, other] : accounts_) {
+    if (&other == &account || !other.listed_before || other.listed_region != account.listed_region) continue;
+    const double left = other.released - other.Shrunk(now, other.floor.At(now));
+    spare += left > other.released / 2 ? left : std::min(0.0, left);
+    lent |= other.borrows_released;
+  }
+  if (lent && spare < -kRounding)
+    return Within(account.released + spare, std::max(0.0, account.released / 2 - kRounding));
+  const bool borrows = account.listed_before && account.unreleased_since <= now - kUnstored;
+  return account.released + (borrows ? std::max(0.0, spare) : 0);
+}
+
 void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
   lanes_ = lanes;
   absl::flat_hash_set<std::string> listed;
@@ -168,6 +190,7 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
     if (entry.floor() < account.entry) LowerUnheard(now, account, entry.floor());
     account.entry = account.stored = entry.floor();
     account.listed_region = entry.region();
+    account.listed_seat = entry.seat();
     if (account.region.empty()) account.region = entry.region();
     listed.insert(entry.matcher());
     if (account.legacy && !entry.heirs().empty())
@@ -178,7 +201,9 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
   }
   std::erase_if(accounts_, [&](const auto& named) {
     const auto& [matcher, account] = named;
-    return !listed.contains(matcher) && (account.entry || now > account.echo.heard_at + kLeaseTerm);
+    const bool awaited = matcher.ends_with(kFormer) && account.Count(now) > 0;
+    return !listed.contains(matcher) &&
+           (account.entry || (!awaited && now > account.echo.heard_at + kLeaseTerm));
   });
   FreeLegacies();
   Stretch(now);
@@ -212,6 +237,10 @@ void Giver::OnHolding(Time now, const wire::Holding& holding) {
     former->second.CountWaiting();
   }
   Account& account = Open(holding.matcher());
+  if (account.seat != 0 && holding.seat() != 0 && holding.seat() != account.seat)
+    KeepForFormer(now, holding.matcher(), account);
+  LeaveFormer(now, holding);
+  account.seat = holding.seat();
   account.region = holding.region();
   if (holding.process() != account.last.process()) {
     account.first_sent = FromStamp(holding.sent_us());
@@ -236,7 +265,8 @@ void Giver::OnHolding(Time now, const wire::Holding& holding) {
   OnEstate(now, account);
 }
 
-// Rule 3. The process that took a grant was running after that was sent, so any other of its name has ended.
+// Rule 3. The process that took a grant was running after that was sent, so any other of its name and address
+// has ended.
 void Giver::Acknowledge(Time now, Account& account) const {
   const wire::Holding& holding = account.last;
   const uint64_t serial = holding.serial();
@@ -294,21 +324,50 @@ std::vector<Giver::Bidder> Giver::Bidders(Time now) const {
   return bidders;
 }
 
-Giver::Counts Giver::Count(Time now) const {
-  Counts counts;
-  std::map<std::string, double> left = inherited_shares_;
+void Giver::ForEachCount(Time now, absl::FunctionRef<void(const Account&, double)> visit) const {
+  std::map<std::string, double> rolled = inherited_shares_;
+  std::map<std::string, double> unknown = unknown_shares_;
   for (const auto& [matcher, account] : accounts_) {
     double count = account.Count(now);
-    if (const auto share =
-            account.inherited && account.successors.empty() ? left.find(account.listed_region) : left.end();
-        share != left.end()) {
-      count = std::min(count, share->second);
-      share->second -= count;
-    }
+    const auto take_from = [&count, &region = account.listed_region](std::map<std::string, double>& left) {
+      if (const auto share = left.find(region); share != left.end())
+        share->second -= count = std::min(count, share->second);
+    };
+    if (account.inherited && account.successors.empty()) take_from(rolled);
+    if (account.Unknown(now)) take_from(unknown);
+    visit(account, count);
+  }
+}
+
+Giver::Counts Giver::Count(Time now) const {
+  Counts counts;
+  ForEachCount(now, [&](const Account& account, double count) {
     counts.regions[account.region] += count;
     (account.Live(now) ? counts.live : counts.silent) += count;
-  }
+  });
   return counts;
+}
+
+double Giver::SilentShare(Time now, const std::string& region) const {
+  double share = 0;
+  // Leases that an earlier planner may have granted. They fitted beside what the live matchers hold.
+  double supposed = 0;
+  double room = 1;
+  ForEachCount(now, [&](const Account& account, double count) {
+    if (account.Live(now)) room -= count;
+    if (account.region != region) return;
+    if (account.Live(now)) {
+      share += account.WithSilentHeirs(now);
+    } else if (account.inherited) {
+      const double floor = std::min(count, account.floor.At(now));
+      share += floor;
+      room -= floor;
+      supposed += count - floor;
+    } else if (now >= account.echo.heard_at + kSilence) {
+      share += count;
+    }
+  });
+  return std::min(share + Within(room, supposed), 1.0);
 }
 
 double Giver::Withheld(Time now) const {
@@ -331,7 +390,8 @@ Giver::Silent Giver::SumSilent(Time now, const std::string& region) const {
   for (const auto& [name, lanes] : silent_spend_) {
     if (!region.empty() && name != region) continue;
     Silent& silent = regions[name];
-    silent.beyond = std::max(silent.beyond, lanes - silent.held - silent.bequeathed - kRounding * lanes_);
+    silent.beyond =
+        std::max(silent.beyond, lanes.amount - silent.held - silent.bequeathed - kRounding * lanes_);
   }
   for (const auto& [name, silent] : regions) {
     sum.held += silent.held;
@@ -428,7 +488,10 @@ void Giver::MakeUp(Time now, bool stuck) {
     live.push_back(&account);
     baselines += claims.emplace_back(Claim{held, std::min(held, kHeadroom * need), held}).least;
   }
-  const double left = std::max(0.0, lanes_ - Stranded(now));
+  WeightedLanes spent;
+  for (const auto& [region, lanes] : silent_spend_) spent += lanes;
+  // Where the counts cannot all be true, less is called stranded than silent hosts may spend.
+  const double left = std::max(0.0, lanes_ - std::max(Stranded(now), spent.amount));
   const std::vector<double> allowed = Divide(std::max(left, baselines), claims);
   const std::vector<double> with_depth = Divide(left, claims);
   for (size_t m = 0; m < live.size(); ++m) {
@@ -491,9 +554,11 @@ wire::Grant Giver::Give(Time now, Account& account, wire::Terms terms, bool admi
   // Timed from the read, so that a successor knows when they end.
   const Time lease_until = read_at_ + kLeaseTerm;
   // A first floor need not wait, if it ends with the lease.
-  const bool provisional = account.released == 0 && terms.floor() > 0;
+  const double released = Released(now, account);
+  const bool provisional = released == 0 && terms.floor() > 0;
   const Time floor_until = provisional ? lease_until : read_at_ + kFloorTerm;
-  if (!provisional) terms.set_floor(std::min(terms.floor(), account.released));
+  if (!provisional) terms.set_floor(std::min(terms.floor(), released));
+  account.borrows_released |= !provisional && terms.floor() > account.released + kRounding;
   account.lease.Add(now, terms.lease(), lease_until, serial);
   account.floor.Add(now, terms.floor(), floor_until, serial);
   account.per_lane.Add(now, terms.per_lane(), floor_until, serial);
@@ -516,6 +581,8 @@ wire::Grant Giver::Give(Time now, Account& account, wire::Terms terms, bool admi
   grant.set_floor_until_us(account.echo.Translate(floor_until));
   grant.set_withheld(account.withheld.wholly);
   grant.set_baselines_only(account.withheld.from_depth);
+  // It makes up only with live matchers, and only for what it knows.
+  grant.set_keeps_withholding(!account.Live(now) || Recovering(now));
   grant.set_admits_nobody(account.blind);
   grant.set_answers(account.last.number());
   if (admits) grant.set_admits(account.last.number());
@@ -565,8 +632,10 @@ std::optional<wire::Floors> Giver::Propose(Time now) {
     entry.set_matcher(matcher);
     entry.mutable_heirs()->Assign(account.successors.begin(), account.successors.end());
     entry.set_region(account.region);
+    entry.set_seat(account.seat);
     entry.set_floor(serves ? before : std::min(1.0, needed * (live ? margin : 1)));
-    changed |= !account.entry || !serves || account.listed_region != account.region;
+    changed |= !account.entry || !serves || account.listed_region != account.region ||
+               (account.listed_seat != 0 && account.listed_seat != account.seat);
     if (account.stored) account.stored = std::min(*account.stored, entry.floor());
   }
   return changed ? std::optional(std::move(floors)) : std::nullopt;

@@ -9,6 +9,8 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
+#include "absl/functional/function_ref.h"
+#include "tariff/budget/lanes.h"
 #include "tariff/budget/roll.h"
 #include "tariff/budget/terms.h"
 #include "tariff/wire/budget.pb.h"
@@ -39,6 +41,14 @@ class Giver {
     double held = 0;
   };
 
+  // Rule 18: what the census says of a region's hosts that have not been found with a live matcher.
+  struct Elsewhere {
+    // The most that they can spend.
+    WeightedLanes lanes;
+    // Some matcher may have missed that there is a cap, so the cap rests on the census anyway.
+    bool first_cut = false;
+  };
+
   // `floors` and `lanes` are the cap's in the planner's version.
   Giver(Time now, Office office, wire::CapId cap, double lanes, const wire::Floors& floors);
 
@@ -59,13 +69,17 @@ class Giver {
   // In lanes: what matchers that have fallen silent are known to hold, or may be spending if they have missed
   // a cut. Of one region, or of all if that is empty.
   double Stranded(Time now, const std::string& region = {}) const;
-  // The share of the cap that one region's silent matchers hold, or may be lending as heirs.
-  double SilentShare(Time now, const std::string& region) const {
-    const Silent sum = SumSilent(now, region);
-    return (sum.held + sum.bequeathed) / lanes_;
-  }
+  // The share of the cap that one region's silent matchers may hold, or be lending as heirs. Those that this
+  // planner has yet to hear are among them.
+  double SilentShare(Time now, const std::string& region) const;
   // By region: the lanes that silent hosts may be spending, if they have missed a cut.
-  void SetSilentSpend(std::map<std::string, double> lanes) { silent_spend_ = std::move(lanes); }
+  void SetSilentSpend(std::map<std::string, WeightedLanes> lanes) { silent_spend_ = std::move(lanes); }
+  // Whether no roll or holding says which hosts some matcher of the region has admitted.
+  bool HasUnknownHosts(const std::string& region) const;
+  // How many of the region's hosts are in session with its live matchers, and spend no other matcher's floor.
+  size_t FoundHosts(Time now, const std::string& region) const;
+  // By region. Each call replaces the last.
+  void SetElsewhere(Time now, std::map<std::string, Elsewhere> regions);
   // Whether a matcher that is heard waits for its name or its floor to be stored.
   bool AwaitsEntry(Time now) const;
   // Whether a live matcher's stored floor leaves its baselines no headroom, and the cap has room for more.
@@ -164,12 +178,20 @@ class Giver {
     double borrowed = 0;
     // Since when it has been aimed at a floor above the stored one.
     Time unstored_since = kNever;
+    // The same above the released one, and whether it has been granted that from others' released floors.
+    Time unreleased_since = kNever;
+    bool borrows_released = false;
     // It was listed when this planner took office, and has yet to show what it holds.
     bool inherited = false;
     // It stands for a retired matcher's floor, which these others may be lending. Its `heirs` are those of
     // them that it still waits for.
     std::vector<std::string> successors;
     bool legacy = false;
+    // Rule 19: where its last process was, and the same by the last version.
+    uint32_t seat = 0;
+    uint32_t listed_seat = 0;
+    // It stands for the matchers that a restore may have lost.
+    bool stand_in = false;
     // Its name as an heir. The heirs that its wills may name, each with the last grant that did.
     uint32_t id = 0;
     absl::flat_hash_map<uint32_t, uint64_t> heirs;
@@ -195,6 +217,8 @@ class Giver {
     uint64_t last_serial = 0;
 
     bool Live(Time now) const { return now < acknowledged_at + kSilence; }
+    // It is silent, and may have admitted any host.
+    bool Unknown(Time now) const { return !complete && !legacy && !stand_in && !Live(now); }
     bool Took(const Revocation& passed) const {
       return acknowledged_at != kLongAgo && acknowledged >= passed.serial;
     }
@@ -234,9 +258,14 @@ class Giver {
     bool Plausible() const { return silent < 1 && live + silent <= 1.1; }
   };
 
+  // Visits each account with its count, as far as the bounds of its region leave room for that.
+  void ForEachCount(Time now, absl::FunctionRef<void(const Account&, double)> visit) const;
   Counts Count(Time now) const;
   Silent SumSilent(Time now, const std::string& region) const;
   Account& Open(const std::string& matcher);
+  // Rule 19. Counts what a name holds for its former processes too, until its hosts have left those.
+  void KeepForFormer(Time now, const std::string& matcher, const Account& account);
+  void LeaveFormer(Time now, const wire::Holding& holding);
   void Acknowledge(Time now, Account& account) const;
   // Of a matcher that it has never heard, it knows only what is stored and what heirs say.
   void LowerUnheard(Time now, Account& account, double floor) const;
@@ -248,6 +277,8 @@ class Giver {
   void FindUnstored(Time now);
   // The most floor that the store covers for it.
   double Covered(Time now, const Account& account) const;
+  // The same for the earlier versions, to which a refill may go back.
+  double Released(Time now, const Account& account) const;
   void OnEstate(Time now, Account& account);
   void PassRevocations(Time now);
   // A retired matcher has ended, but an heir may still lend its floor until it has revoked the wills.
@@ -257,6 +288,8 @@ class Giver {
   double Bequeathed(Time now, const Account& account) const;
   // Fills in what a grant says about heirs.
   void Bequeath(Time now, Account& account, wire::Grant& grant) const;
+  // The most that the census lets the region's hosts that were not found spend, as a share.
+  double ShareElsewhere(const std::string& region) const;
   void FindHosts(Time now, const Account& finder);
   // The most share and spread that the rolls allow its region, if they allow it all its sessions.
   std::optional<Roll> Rolled(const Account& account) const;
@@ -287,7 +320,11 @@ class Giver {
   // Some account has more floor than is stored for it, or should.
   bool borrows_ = false;
   std::map<std::string, Account> accounts_;
-  std::map<std::string, double> silent_spend_;
+  std::map<std::string, WeightedLanes> silent_spend_;
+  std::map<std::string, Elsewhere> elsewhere_;
+  // By region: the most that its silent matchers with unknown hosts count for together, if the census lowers
+  // that.
+  std::map<std::string, double> unknown_shares_;
   // It grants nothing beyond any of these. A successor finds one of them, or none at all.
   std::vector<Rolls> rolls_;
   // By region: the shares that its rolls have lately needed, and the most that its inherited accounts hold.

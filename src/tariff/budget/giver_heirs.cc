@@ -115,7 +115,7 @@ void Giver::Bequeath(Time now, Account& account, wire::Grant& grant) const {
 }
 
 double Giver::Bequeathed(Time now, const Account& account) const {
-  if (!account.complete) return account.floor.At(now);
+  if (!account.complete) return std::min(account.floor.At(now), ShareElsewhere(account.region));
   double away = account.lanes + account.Leaving(now);
   for (const auto& [heir, lanes] : account.gone_to) away += lanes;
   for (const uint64_t session : account.last.sessions()) {

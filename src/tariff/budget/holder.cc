@@ -41,10 +41,18 @@ bool Holder::OnGrant(Time now, const wire::Grant& grant, Time leased_until) {
   Take(now, grant.terms(), /*only_lower=*/closed_ || !grant.has_admits(), leased_until);
   lease_until_ = std::min(FromStamp(grant.lease_until_us()), now + kLeaseTerm);
   floor_until_ = std::min(FromStamp(grant.floor_until_us()), now + kFloorTerm);
+  if (!grant.keeps_withholding()) {
+    kept_.reset();
+  } else if (!kept_) {
+    kept_ = {ceiling_, depth_ceiling_};
+  }
   ceiling_ = grant.withheld() > 0 ? (1 - Within(grant.withheld(), 1)) * Share(now) : 1;
   depth_ceiling_ = grant.baselines_only() > 0
                        ? (1 - Within(grant.baselines_only(), 1)) * std::min(ceiling_, Share(now))
                        : ceiling_;
+  if (!kept_) return true;
+  ceiling_ = std::min(ceiling_, kept_->first);
+  depth_ceiling_ = std::min(depth_ceiling_, kept_->second);
   return true;
 }
 

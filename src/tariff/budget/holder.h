@@ -38,6 +38,8 @@ class Holder {
   double ceiling() const { return ceiling_; }
   // Only baselines may take it past this.
   double depth_ceiling() const { return depth_ceiling_; }
+  // Whether a planner raises the ceiling as baselines grow.
+  bool CeilingIsPlanned(Time now) const { return Connected(now) && !kept_; }
   // The next time after `at` at which Share falls.
   Time NextFall(Time at) const;
   // The next time at which its holding will show less.
@@ -78,6 +80,8 @@ class Holder {
   wire::Terms terms_;
   double ceiling_ = 1;
   double depth_ceiling_ = 1;
+  // Both, as they were before the grants that lift neither.
+  std::optional<std::pair<double, double>> kept_;
   Time lease_until_ = kLongAgo;
   Time floor_until_ = kLongAgo;
   // Earlier terms that subleases or escrows may still rest on.

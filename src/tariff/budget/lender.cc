@@ -155,7 +155,7 @@ double Lender::Pool(Time now) const {
     const Holder& holder = *scope.holder;
     // Without a planner, nobody else would make room for baselines that have grown.
     const double ceiling =
-        std::max(holder.ceiling() * scope.lanes, holder.Connected(now) ? 0 : kHeadroom * need_);
+        std::max(holder.ceiling() * scope.lanes, holder.CeilingIsPlanned(now) ? 0 : kHeadroom * need_);
     const double share = portion_ ? holder.ShareFor(now + longest_, portion_->second)
                                   : holder.Share(now + longest_) - scope.estate->bequeathed();
     pool = std::min(pool, std::max(Within(share * scope.lanes, ceiling), Inherited(now, s) * scope.lanes));
@@ -578,6 +578,7 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
   holding.set_matcher(identity_.name);
   holding.set_region(identity_.region);
   holding.set_process(identity_.process);
+  holding.set_seat(HeirId(identity_.address));
   holding.set_number(holdings_);
   holding.set_sent_us(Stamp(now));
   scopes_[scope].holder->Show(now, holding);

@@ -39,11 +39,12 @@ Time DateOf(Time now, const wire::Session& message, const wire::Escrow& escrow);
 class Lender {
  public:
   struct Identity {
-    // Only one process at a time may have it.
     std::string name;
     std::string region;
     // Random.
     uint64_t process = 0;
+    // Where it is reached. Only one process at a time may have both this and the name.
+    std::string address{};
   };
 
   // The region's, and the fleet's.

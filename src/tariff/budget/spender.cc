@@ -45,6 +45,7 @@ void Spender::Resume(Time now, std::shared_ptr<SessionMemory> memory) {
       saved.lanes() != state_.lanes())
     return;
   state_ = std::move(saved);
+  resumed_version_ = Version{state_.first_version()};
   had_escrow_ = true;
   wanted_ = stay().matcher();
   wants_lodging_ = state_.has_lodging();

@@ -34,6 +34,13 @@ class Spender {
   // Nothing may accrue before then. That process may have run ahead, on the part that this one takes over.
   Time accrues_from() const { return accrues_from_; }
 
+  // Call it with the version with which this process has caught up.
+  void OnCaughtUp(Version version) {
+    if (state_.first_version() == 0) state_.set_first_version(Number(version));
+  }
+  // That of the earliest process whose session it has resumed, or 0. All of those have ended.
+  Version resumed_version() const { return resumed_version_; }
+
   // Takes no more subleases from its present matcher, unless it is to stay there. The new session begins
   // when the last of them ends. An empty name only ends the session. A host that `lodges` with an heir keeps
   // its session, and can go back to it (rule 14).
@@ -78,6 +85,7 @@ class Spender {
   // Whatever a message says of this has been saved first.
   wire::SavedSession state_;
   std::shared_ptr<SessionMemory> memory_;
+  Version resumed_version_{};
   bool had_escrow_ = false;
   std::string wanted_;
   bool wants_lodging_ = false;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "tariff/budget/stand_in.h"
 #include "tariff/policy/census_rows.h"
 #include "tariff/policy/floors.h"
 #include "tariff/policy/lane_weights.h"
@@ -53,6 +54,13 @@ void CensusBook::Take(Time now, const Snapshot& snapshot, const ReportBook& repo
     if (floor.region == row.region() && floor.lanes > 0 && row.matchers().empty() && !listed)
       attendance.matchers.push_back({floor.matcher, budget::Attendance::Presence::kSilent});
   }
+  // Its namesake's reports hide a matcher that may be cut off.
+  for (const wire::Cap& cap : snapshot.state().caps()) {
+    for (const wire::Floors::Entry& entry : cap.floors().entries()) {
+      if (entry.region() == row.region() && entry.floor() > 0 && entry.matcher().ends_with(budget::kFormer))
+        attendance.matchers.push_back({entry.matcher(), budget::Attendance::Presence::kSilent});
+    }
+  }
   const std::optional<int> index = snapshot.FindRegion(row.region());
   budget::Census::Basis basis{Version{change}, Version{snapshot.plan().restored_version()}};
   if (index) basis.expected_lanes = static_cast<uint64_t>(snapshot.expected_lanes().regions[*index]);
@@ -60,6 +68,8 @@ void CensusBook::Take(Time now, const Snapshot& snapshot, const ReportBook& repo
   basis.generation = Version{row.generation()};
   basis.resumed_at = resumed_at_;
   basis.weighted = StatesWatts(snapshot.policy());
+  basis.class_lanes = LanesOfAHost(snapshot.policy());
+  basis.version = snapshot.version();
   known->second.census.Take(now, basis, attendance);
 }
 
@@ -68,10 +78,11 @@ const budget::Census* CensusBook::Find(const std::string& region) const {
   return found == regions_.end() ? nullptr : &found->second.census;
 }
 
-double CensusBook::WeighSilent(const Snapshot& snapshot, const std::string& region, double lanes) const {
+budget::WeightedLanes CensusBook::WeighSilent(const Snapshot& snapshot, const std::string& region,
+                                              budget::PlainLanes lanes) const {
   const wire::Policy& policy = snapshot.policy();
   const budget::Census* census = Find(region);
-  if (lanes <= 0 || census == nullptr || !StatesWatts(policy)) return lanes;
+  if (lanes.amount <= 0 || census == nullptr || !StatesWatts(policy)) return lanes * budget::Weight{};
   budget::ClassLanes most = census->SilentClasses();
   const std::optional<int> index = census->CountsExpected() ? snapshot.FindRegion(region) : std::nullopt;
   for (int hardware = 0; index && hardware < policy.classes_size(); ++hardware) {
@@ -81,14 +92,34 @@ double CensusBook::WeighSilent(const Snapshot& snapshot, const std::string& regi
   return budget::HeaviestOf(lanes, most, LaneWeights(policy));
 }
 
+void CensusBook::BoundUnheard(Time now, const Snapshot& snapshot, const std::string& scope,
+                              budget::Giver& giver) const {
+  std::map<std::string, budget::Giver::Elsewhere> bounds;
+  for (const auto& [name, region] : regions_) {
+    if ((!scope.empty() && scope != name) || !giver.HasUnknownHosts(name)) continue;
+    const std::optional<uint64_t> lanes = region.census.LanesElsewhere(giver.FoundHosts(now, name));
+    if (!lanes) continue;
+    const wire::Census& row = region.stored;
+    // Hosts that are heard may be of any class.
+    const budget::PlainLanes silent{static_cast<double>(std::min(*lanes, region.census.SilentLanes()))};
+    const budget::PlainLanes heard = budget::PlainLanes{static_cast<double>(*lanes)} - silent;
+    bounds[name] = {(WeighSilent(snapshot, name, silent) + heard * budget::Weight{}) *
+                        std::max(row.host_budget(), snapshot.policy().host_budget()),
+                    row.cut() != 0 && std::isinf(scope.empty() ? row.fleet_cap() : row.region_cap())};
+  }
+  giver.SetElsewhere(now, std::move(bounds));
+}
+
 void CensusBook::Inform(Time now, const Snapshot& snapshot,
                         std::map<std::string, budget::Giver>& givers) const {
-  std::map<std::string, std::map<std::string, double>> by_cap;
+  for (auto& [scope, giver] : givers) BoundUnheard(now, snapshot, scope, giver);
+  std::map<std::string, std::map<std::string, budget::WeightedLanes>> by_cap;
   for (const auto& [name, region] : regions_) {
     const wire::Census& row = region.stored;
     const auto unconfirmed = static_cast<double>(row.cut() == 0 ? 0 : region.census.UnconfirmedLanes());
-    double lanes = WeighSilent(snapshot, name, unconfirmed) * row.host_budget();
-    const double doubted = WeighSilent(snapshot, name, region.census.DoubtedLanes()) * row.host_budget();
+    double lanes = WeighSilent(snapshot, name, {unconfirmed}).amount * row.host_budget();
+    const double doubted =
+        WeighSilent(snapshot, name, {region.census.DoubtedLanes()}).amount * row.host_budget();
     const std::map<std::string, double> loosest = {{name, row.region_cap()}, {"", row.fleet_cap()}};
     for (const auto& [scope, cap] : loosest) {
       if (lanes <= 0 || std::isinf(cap)) continue;
@@ -97,7 +128,7 @@ void CensusBook::Inform(Time now, const Snapshot& snapshot,
     }
     for (const auto& [scope, cap] : loosest) {
       if (const auto giver = givers.find(scope); giver != givers.end())
-        by_cap[scope][name] = std::max(lanes, budget::Within(doubted, giver->second.lanes()));
+        by_cap[scope][name] = {std::max(lanes, budget::Within(doubted, giver->second.lanes()))};
     }
   }
   for (auto& [scope, giver] : givers) giver.SetSilentSpend(std::move(by_cap[scope]));

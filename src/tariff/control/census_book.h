@@ -18,7 +18,8 @@ class CensusBook {
   const budget::Census* Find(const std::string& region) const;
 
   // The most that so many lanes of the region's silent hosts can weigh.
-  double WeighSilent(const Snapshot& snapshot, const std::string& region, double lanes) const;
+  budget::WeightedLanes WeighSilent(const Snapshot& snapshot, const std::string& region,
+                                    budget::PlainLanes lanes) const;
 
   // Tells each giver, by the region of its cap, what silent hosts may be spending.
   void Inform(Time now, const Snapshot& snapshot, std::map<std::string, budget::Giver>& givers) const;
@@ -34,6 +35,7 @@ class CensusBook {
     budget::Census census;
   };
 
+  void BoundUnheard(Time now, const Snapshot& snapshot, const std::string& scope, budget::Giver& giver) const;
   void Take(Time now, const Snapshot& snapshot, const ReportBook& reports, const wire::Census& row);
 
   std::map<std::string, Region> regions_;

@@ -21,7 +21,7 @@ std::optional<double> Unreported(const Snapshot& snapshot, const CensusBook& boo
   if (!snapshot.ExpectsHosts(*region) && (!census->heard() || census->MissesMatchers())) return std::nullopt;
   const double missing =
       snapshot.expected_lanes().regions[*region] - static_cast<double>(census->heard_lanes());
-  return book.WeighSilent(snapshot, name, std::max(missing, 0.0)) * snapshot.policy().host_budget();
+  return book.WeighSilent(snapshot, name, {std::max(missing, 0.0)}).amount * snapshot.policy().host_budget();
 }
 
 void DoubtCensus(wire::State& state) {

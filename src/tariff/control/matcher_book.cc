@@ -74,8 +74,9 @@ void MatcherBook::NoteProcesses(const wire::CellReport& report, Matcher& matcher
     // Hosts that it has lost, or could not take, have no process.
     if (host.process() == 0) continue;
     if (host.state() == wire::HostReport::SILENT) matcher.silent.insert(host.process());
-    processes[HardwareOf(host.name())].push_back(
-        {.process = host.process(), .first_version = Version{host.first_version()}});
+    processes[HardwareOf(host.name())].push_back({.process = host.process(),
+                                                  .first_version = Version{host.first_version()},
+                                                  .resumed_version = Version{host.resumed_version()}});
   }
   if (report.all_hosts()) matcher.processes = std::move(processes);
 }
@@ -194,12 +195,13 @@ budget::Attendance MatcherBook::Attendance(Time now, const Snapshot& snapshot,
       attendance.unlisted_lanes += heard ? lanes : 0;
       continue;
     }
+    const bool current = oldest >= snapshot.state().change().version();
     for (const auto& [hardware, hosts] : *matcher.processes) {
       const std::string_view known = class_of(hardware);
       for (const uint32_t each = lanes_of(hardware); const budget::Attendance::Host& host : hosts) {
         attendance.hosts.push_back({host.process,
                                     heard && !matcher.silent.contains(host.process) ? kHeard : kSilent,
-                                    host.first_version, each, known});
+                                    host.first_version, each, known, current, host.resumed_version});
       }
     }
   }

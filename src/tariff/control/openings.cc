@@ -40,7 +40,7 @@ double SilentLanes(const wire::Policy& policy, const wire::Census& row, const bu
     lanes -= static_cast<double>(count);
     most[hardware] -= std::min(most[hardware], count);
   }
-  return budget::HeaviestOf(lanes, most, LaneWeights(policy));
+  return budget::HeaviestOf({lanes}, most, LaneWeights(policy)).amount;
 }
 
 // One region's matchers that report, each with the lanes of its hosts.

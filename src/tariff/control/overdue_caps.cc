@@ -150,9 +150,10 @@ OverdueCaps::Count OverdueCaps::Recount(Time now, const Snapshot& snapshot, cons
     // Hosts that have stopped may be back behind a matcher that is not heard.
     const double most = its.any_matcher && !misses_matchers ? region.remaining_lanes : region.most_lanes;
     const double lanes = std::max(
-        most, misses_matchers
-                  ? budget::HeaviestOf(static_cast<double>(row->lanes()), budget::ClassesOf(*row), weights)
-                  : 0);
+        most,
+        misses_matchers
+            ? budget::HeaviestOf({static_cast<double>(row->lanes())}, budget::ClassesOf(*row), weights).amount
+            : 0);
     const double silent = std::max(lanes - its.live, 0.0);
     // After a retirement all silent hosts pass for replaced, even if too few have been heard in their place.
     const double unreplaced = most > 0 ? std::clamp(expected.regions[index], most, lanes) : lanes;

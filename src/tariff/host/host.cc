@@ -155,6 +155,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     cap_clock_.FillBeat(now, peer, beat);
     beat.set_vouches(current_);
     beat.set_first_version(Number(current_ ? catching_up_->first_version() : version()));
+    if (const Version returned = fence_.returned_version(); returned != Version{})
+      beat.set_resumed_version(Number(returned));
     catching_up_->FillBeat(now, peer, beat);
     if (scorers_changed_) *beat.mutable_scorers() = self().scorers();
     beat.set_leaving(drained_at_ != kNever);

@@ -144,6 +144,7 @@ bool Sublease::Adopt(Time now, const Snapshot& snapshot) {
   const std::optional<int> region = snapshot.FindRegion(host_.self().region());
   const std::optional<int> hardware = snapshot.FindClass(host_.self().hardware());
   version_ = snapshot.version();
+  spender_.OnCaughtUp(version_);
   capped_since_ = {};
   const auto figure = [&](const std::optional<Snapshot::Cap>& cap) -> std::optional<float> {
     if (!cap) return std::nullopt;
@@ -211,6 +212,7 @@ void Sublease::Send(Time now, const std::string& matcher, const wire::Session& s
 }
 
 void Sublease::FillBeat(Time now, const Peer& matcher, wire::Beat& beat) {
+  beat.set_resumed_version(Number(spender_.resumed_version()));
   // Were the heir to fall silent, a lodger could get no sublease in time for another matcher's work.
   const bool offers = !place().lodges || matcher.hello.name() == spender_.matcher();
   if (capped()) beat.mutable_sublease()->set_lanes(offers ? lanes().allowance() * lanes().count() : 0);

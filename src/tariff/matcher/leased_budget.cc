@@ -58,7 +58,8 @@ class LeasedBudget final : public HostsBudget {
       : matcher_(matcher),
         roster_(roster),
         needs_(needs),
-        lender_(started, {matcher.self().name(), matcher.self().region(), Random::Mix(seed)}),
+        lender_(started, {matcher.self().name(), matcher.self().region(), Random::Mix(seed),
+                          matcher.self().address()}),
         assurances_(started),
         relinked_at_(started + kRelinking),
         asked_at_(started) {}

@@ -144,6 +144,7 @@ void Roster::NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, 
     entry.set_process(peer->hello.token());
     entry.set_release(peer->hello.release());
     entry.set_first_version(peer->beat.first_version());
+    entry.set_resumed_version(peer->beat.resumed_version());
   };
   for (int index = static_cast<int>(pools_.size()) - 1; index >= 0; --index) {
     wire::CellReport::Pool& pool = *report.mutable_pools(index);

@@ -81,8 +81,10 @@ LaneTotals CountedLanes(const wire::State& state) {
   for (const wire::Census& row : state.census()) {
     const std::optional<int> region = PlaceOf(state.policy().regions(), row.region());
     if (region && row.version() != 0)
-      lanes.regions[*region] = budget::HeaviestOf(
-          static_cast<double>(std::min(row.lanes(), row.most_lanes())), budget::ClassesOf(row), weights);
+      lanes.regions[*region] =
+          budget::HeaviestOf({static_cast<double>(std::min(row.lanes(), row.most_lanes()))},
+                             budget::ClassesOf(row), weights)
+              .amount;
   }
   lanes.fleet = std::accumulate(lanes.regions.begin(), lanes.regions.end(), 0.0);
   return lanes;

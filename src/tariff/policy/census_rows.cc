@@ -31,7 +31,22 @@ Limits Looser(const Limits& a, const Limits& b) {
   return {std::max(a[0], b[0]), std::max(a[1], b[1]), std::max(a[2], b[2])};
 }
 
+// Hosts may take a raise of their class's lanes, and fall silent before a planner has counted them again.
+void WidenHosts(const wire::Policy& before, const wire::Policy& after, wire::Census& row) {
+  const double growth = budget::Growth(LanesOfAHost(before), LanesOfAHost(after));
+  row.set_lanes(budget::Grown(row.lanes(), growth));
+  for (wire::Census::ClassLanes& hardware : *row.mutable_classes())
+    hardware.set_lanes(budget::Grown(hardware.lanes(), growth));
+}
+
 }  // namespace
+
+budget::ClassLanes LanesOfAHost(const wire::Policy& policy) {
+  budget::ClassLanes lanes;
+  for (const wire::Policy::HardwareClass& hardware : policy.classes())
+    lanes[hardware.name()] = hardware.lanes();
+  return lanes;
+}
 
 const wire::Census* FindCensus(const wire::State& state, const std::string& region) {
   const auto row = std::ranges::find(state.census(), region, &wire::Census::region);
@@ -57,8 +72,9 @@ void CarryCensus(const wire::State& before, wire::State& after) {
   const std::vector<std::optional<double>> caps = CapLanes(after.policy());
   // A node that keeps the former watts may spend its share on the class whose weight has risen the most.
   const double reweighing = Reweighing(before.policy(), after.policy());
+  const double heaviest = HeaviestLane(before.policy(), after.policy());
   const auto reweighed = [&](const Limits& old) {
-    return Limits{old[0], old[1] * reweighing, old[2] * reweighing};
+    return Limits{old[0] * heaviest, old[1] * reweighing, old[2] * reweighing};
   };
   for (wire::Census& row : *after.mutable_census()) {
     const Limits stated = LimitsOf(after, caps, row.region());
@@ -69,6 +85,7 @@ void CarryCensus(const wire::State& before, wire::State& after) {
     row.set_host_budget(loosest[0]);
     row.set_region_cap(loosest[1]);
     row.set_fleet_cap(loosest[2]);
+    WidenHosts(before.policy(), after.policy(), row);
   }
 }
 

@@ -3,10 +3,14 @@
 #include <string>
 #include <vector>
 
+#include "tariff/budget/class_lanes.h"
 #include "tariff/wire/state.pb.h"
 
 // The stored census, as changes of the policy and operators see it. budget/README.md has the rules.
 namespace tariff {
+
+// What the census counts one host of each class for.
+budget::ClassLanes LanesOfAHost(const wire::Policy& policy);
 
 // Null if there is none.
 const wire::Census* FindCensus(const wire::State& state, const std::string& region);

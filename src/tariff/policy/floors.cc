@@ -34,7 +34,7 @@ void Retire(const std::string& name, wire::Floors& floors) {
     const std::string& region = legacy.region();
     legacy.set_matcher(legacy_name);
     for (const auto& [matcher, entry] : kept) {
-      if (entry.region() == region && entry.heirs().empty() && matcher != StandInName(region))
+      if (entry.region() == region && entry.heirs().empty() && budget::NamesAMatcher(matcher))
         legacy.add_heirs(matcher);
     }
     if (legacy.floor() > 0 && !legacy.heirs().empty()) kept[legacy.matcher()] = legacy;

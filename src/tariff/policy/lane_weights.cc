@@ -15,6 +15,13 @@ double MostWatts(const wire::Policy& policy) {
   return most;
 }
 
+// A class that has been dropped draws what it did.
+double WeightUnder(const wire::Policy& policy, const wire::Policy::HardwareClass& former) {
+  if (!StatesWatts(policy) || Named(policy.classes(), former.name()) != nullptr)
+    return LaneWeight(policy, former.name());
+  return std::max(1.0, former.watts() / MostWatts(policy));
+}
+
 }  // namespace
 
 double KwOfALane(const wire::Policy& policy) { return MostWatts(policy) / 1000; }
@@ -35,10 +42,17 @@ budget::LaneWeights LaneWeights(const wire::Policy& policy) {
   return weights;
 }
 
+double HeaviestLane(const wire::Policy& before, const wire::Policy& after) {
+  double most = 1;
+  for (const wire::Policy::HardwareClass& former : before.classes())
+    most = std::max(most, WeightUnder(after, former));
+  return most;
+}
+
 double Reweighing(const wire::Policy& before, const wire::Policy& after) {
   double most = before.classes().empty() ? 1 : 0;
   for (int hardware = 0; hardware < before.classes_size(); ++hardware)
-    most = std::max(most, LaneWeight(after, before.classes(hardware).name()) / LaneWeight(before, hardware));
+    most = std::max(most, WeightUnder(after, before.classes(hardware)) / LaneWeight(before, hardware));
   return most;
 }
 

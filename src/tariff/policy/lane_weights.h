@@ -22,6 +22,9 @@ double LaneWeight(const wire::Policy& policy, int hardware);
 double LaneWeight(const wire::Policy& policy, std::string_view hardware);
 budget::LaneWeights LaneWeights(const wire::Policy& policy);
 
+// The most that one lane of a class of `before` can weigh under `after`, and at least 1. It is more if
+// `after` has dropped the class that drew the most.
+double HeaviestLane(const wire::Policy& before, const wire::Policy& after);
 // The most that one weighted lane of `before` can weigh under `after`.
 double Reweighing(const wire::Policy& before, const wire::Policy& after);
 

@@ -1,0 +1,16 @@
+# A namesake freed a matcher's floor (partly open)
+
+**Found by** an earlier independent, model-run check of caps. It was a known issue.
+
+**How it showed.** A matcher was cut off with hosts, and another started under its name. The fleet spent 1.30 of its cap.
+
+**Cause.** The planner took a new process for proof that the old one had ended.
+
+**Fix.** That is proof only at the same address. Holdings and stored floors now have a hash of the address. When it changes, what the name held also counts as a silent matcher, `NAME/former`, until its hosts are found. The census counts that one as silent too.
+[An earlier attempt](../last-overspends.md) did this at every restart. A reboot of a lone server would then strand all of a tight cap for 15 minutes.
+
+**Cost.** If a named matcher changes its address and loses hosts at once, their part of its floor is stranded until you retire `NAME/former`.
+
+**Still open.** A namesake at the same address, which takes a copied network or a name in DNS. And a first cap, since nothing is leased before it.
+
+**Tests.** `Namesakes.*`. `KnownBugOfNamesakes.*` is expected to fail.

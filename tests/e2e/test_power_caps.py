@@ -58,7 +58,8 @@ def test_a_cap_counts_kilowatts_once_the_classes_state_watts(fleet) -> None:
 
     with fleet.load():
         file = edited_policy(fleet, with_watts)
-        assert "more lanes under the cap heatwave" in fleet.tariff("policy", "apply", file, check=False).stderr
+        unasked = fleet.tariff("policy", "apply", file, check=False)
+        assert unasked.returncode == 3 and "more lanes under" in unasked.stderr
         fleet.tariff("policy", "apply", file, "--exact", "--wait")
         done = fleet.tariff("cap", "set", "grid", 0.3, "--kw", "--region", "east", "--wait")
         assert "little power" not in done.stderr

@@ -1,5 +1,6 @@
 #include "tariff/node/client.h"
 
+#include <ctime>
 #include <future>
 #include <thread>
 
@@ -29,6 +30,8 @@ class ClientTest : public NetTest {
         most_time_left_ = std::max(most_time_left_.load(), Duration(call.call().time_left_us()));
         if (++received_ == 1) first_time_left_ = Duration(call.call().time_left_us());
         response.mutable_answer()->set_payload(call.call().payload());
+        if (call.call().has_report())
+          response.mutable_reported()->set_accepted(call.call().report().outcomes_size());
       }
       response.set_received(received_);
       gateway_.board.Send(link, std::move(message));
@@ -90,6 +93,62 @@ TEST_F(ClientTest, AMalformedRequestHarmsNoOther) {
   garbled.set_surface("\xff");
   EXPECT_THAT(client->Rank(garbled, kPatience).error(), HasSubstr("UTF-8"));
   EXPECT_TRUE(client->Rank(Request(3), kPatience).has_answer());
+}
+
+TEST_F(ClientTest, EverySizeUpToTheLimitIsServed) {
+  const std::unique_ptr<Client> client = Client::Make(options_).value();
+  ASSERT_TRUE(client->AwaitServing(kPatience));
+  const auto payload = [](v1::RankRequest& request) { return request.mutable_payload(); };
+  const auto context = [](v1::RankRequest& request) {
+    return (*request.mutable_candidates()->mutable_context())["pad"].add_strings();
+  };
+  const auto receipt = [](v1::RankRequest& request) {
+    return request.mutable_report()->add_outcomes()->mutable_receipt();
+  };
+  for (const auto padding : {+payload, +context, +receipt}) {
+    for (const int spare : {160, 120, 96, 80, 64, 63, 30, 1, 0, -1}) {
+      v1::RankRequest request;
+      std::string& pad = *padding(request);
+      pad.resize(1'000'000, 'x');
+      pad.resize(pad.size() + kMaxGrpcRequestBytes - spare - request.ByteSizeLong(), 'x');
+      const v1::RankResponse response = client->Rank(request, kPatience);
+      ASSERT_EQ(response.has_answer() || response.reported().accepted() == 1, spare >= 0) << spare;
+      EXPECT_EQ(response.error(), spare < 0 ? "the request is over the limit of 1048576 bytes" : "");
+    }
+  }
+}
+
+// By processor time, which the machine's load does not change.
+TEST_F(ClientTest, AReportCostsTheClientsThreadLessThanACopyOfIt) {
+  const auto used = [] {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  };
+  const std::unique_ptr<Client> client = Client::Make(options_).value();
+  ASSERT_TRUE(client->AwaitServing(kPatience));
+  const auto used_after = [&](v1::RankRequest request) {
+    const auto ended = std::make_shared<std::promise<std::chrono::nanoseconds>>();
+    client->Rank(std::move(request), kPatience,
+                 [ended, used](v1::RankResponse&&) { ended->set_value(used()); });
+    return ended->get_future().get();
+  };
+  v1::RankRequest report;
+  for (int outcome = 0; outcome < 200'000; ++outcome) report.mutable_report()->add_outcomes();
+  auto copying = std::chrono::nanoseconds::max();
+  auto sending = std::chrono::nanoseconds::max();
+  for (int turn = 0; turn < 5; ++turn) {
+    const auto before_copy = used();
+    v1::RankRequest copy = report;
+    copying = std::min(copying, used() - before_copy);
+    const auto before_send = used_after(Request(1));
+    sending = std::min(sending, used_after(std::move(copy)) - before_send);
+  }
+  EXPECT_LT(sending, copying);
+}
+
+TEST_F(ClientTest, MayAwaitServingWithoutALimit) {
+  EXPECT_TRUE(Client::Make(options_).value()->AwaitServing(Duration::max()));
 }
 
 TEST_F(ClientTest, RefusesWhenNoGatewayAnswers) {

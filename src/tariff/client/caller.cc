@@ -7,7 +7,9 @@
 #include "tariff/client/hand_over.h"
 #include "tariff/client/kind_ranks.h"
 #include "tariff/client/own_refusals.h"
+#include "tariff/client/request_size.h"
 #include "tariff/client/thread_links.h"
+#include "tariff/frame/extra_field.h"
 #include "tariff/frame/kept.h"
 #include "tariff/frame/messages.h"
 #include "tariff/frame/public_api.h"
@@ -57,6 +59,9 @@ struct Request : OpenRequest {
     MakeFallback().outcome.Keep(std::move(response.outcome));
     fallback->product_deadline = response.product_deadline;
   }
+  bool Suits(const Gateway& gateway) const {
+    return (!needs_room || gateway.has_envelope_room) && !(report && gateway.reports.full());
+  }
   bool reported() const { return report && report->reported; }
 
   Time deadline;
@@ -79,6 +84,8 @@ struct Request : OpenRequest {
   // How many copies were sent before that, and whether a gateway has refused one of them.
   size_t countable_copies = 0;
   bool counted = false;
+  // The library's own fields may put it over the limit. A gateway without room for them would end the stream.
+  bool needs_room = false;
   frame::Kept<frame::Call, kKeptBytes> call;
 };
 
@@ -102,7 +109,7 @@ void Pack(auto& request, uint64_t key, Request& open) {
   open.call.Own();
   if (!request.has_report()) return;
   open.report = std::make_unique<Report>();
-  *open.report->message.mutable_call()->mutable_report() = request.report();
+  CopyReport(request, *open.report->message.mutable_call());
 }
 
 class CallerRole final : public Caller, private Dispatcher::Hop {
@@ -300,6 +307,8 @@ uint64_t CallerRole::Begin(Time now, auto& request, Time deadline, Done& done) {
   if (allowed <= shortest_timeout_ || now > shortest_at_ + kWindow)
     std::tie(shortest_timeout_, shortest_at_) = std::pair(allowed, now);
   open.waits = true;
+  const size_t bytes = RequestBytes(request);
+  open.needs_room = bytes + kEnvelopeBytes > kMaxRequestBytes;
   open.done = std::move(done);
   open.tag = request.tag();
   ranks_.Add(static_cast<float>(request.value()));
@@ -308,6 +317,12 @@ uint64_t CallerRole::Begin(Time now, auto& request, Time deadline, Done& done) {
   const uint64_t id = open.id;
   if (stated == Duration::zero()) {
     open.MakeFallback().outcome.error = "no time is left: the timeout and time_left_us must be above 0";
+  } else if (bytes > kMaxRequestBytes) {
+    open.MakeFallback().outcome.error = "the request is over the limit of 1048576 bytes";
+  } else if (open.needs_room && Serving() &&
+             std::ranges::none_of(gateways_.all(), &Gateway::has_envelope_room)) {
+    open.MakeFallback().outcome.error =
+        "the request is over the limit of 1048512 bytes, until the gateways are upgraded";
   } else if (deadline <= now) {
     open.MakeFallback().outcome.refusal = frame::Refusal{};
   } else if (dispatcher_.requests().size() > kMaxOpen) {
@@ -348,8 +363,8 @@ Upstream* CallerRole::Choose(Time now, OpenRequest& open) {
   // A burst waits for room. In a lasting overload, what is sent must still have most of its time.
   const bool stale = request.deadline - now < request.timeout * 3 / 4;
   Gateway* next = request.attempts.empty() ? gateways_.Next(now, time_left, rhythm, network_) : nullptr;
-  if (next != nullptr && !network_.BackedUp(next->link) && !(stale && next->backlog.Overloaded(now)) &&
-      Admits(now, request, *next))
+  if (next != nullptr && request.Suits(*next) && !network_.BackedUp(next->link) &&
+      !(stale && next->backlog.Overloaded(now)) && Admits(now, request, *next))
     return next;
   return ChooseAnother(now, request, stale);
 }
@@ -363,7 +378,8 @@ Upstream* CallerRole::Choose(Time now, OpenRequest& open) {
   const bool its_own = cut_off || MayPass(request.reason) || request.reason == v1::Refusal::TOO_MANY_REQUESTS;
   if (!its_own) return nullptr;
   bool shed = false;
-  Gateway* best = gateways_.Best(now, time_left, rhythm, [&](const Gateway& gateway) {
+  const auto eligible = [&](const Gateway& gateway) {
+    if (!request.Suits(gateway)) return false;
     // One that is ejected for its backlog would get all that had waited for it at once, and stale.
     if (gateway.backlog.Overloaded(now) && request.attempts.empty() &&
         now - gateway.heard_at < rhythm.patience && (stale || !Admits(now, request, gateway))) {
@@ -377,8 +393,10 @@ Upstream* CallerRole::Choose(Time now, OpenRequest& open) {
     }
     shed = shed || !Admits(now, request, gateway);
     return Admits(now, request, gateway);
-  });
-  if (best == nullptr && shed) request.reason = v1::Refusal::OVERLOADED;
+  };
+  Gateway* best = gateways_.Best(now, time_left, rhythm, eligible, /*needs_hosts=*/!request.report);
+  // A report has the time to wait out a spell of shedding.
+  if (best == nullptr && shed && (stale || !request.report)) request.reason = v1::Refusal::OVERLOADED;
   return best;
 }
 
@@ -404,6 +422,7 @@ bool CallerRole::Send(Time now, OpenRequest& open, Upstream& gateway) {
   if (request.report) {
     wire::Message message = frame::ToMessage(&call);
     message.MergeFrom(request.report->message);
+    static_cast<Gateway&>(gateway).reports.OnSent(gateway.sent, message.ByteSizeLong());
     network_.Send(gateway.link, std::move(message));
   } else {
     network_.SendFrame(gateway.link, &call);
@@ -419,6 +438,7 @@ void CallerRole::OnHeard(Time now, Gateway& gateway, std::optional<Time> sent_at
   }
   gateway.loss = network_.Loss(gateway.link);
   dispatcher_.OnHeard(now, gateway, received, gateway.stated_lag);
+  gateway.reports.OnRead(gateway.read);
   gateway.backlog.OnHeard(now, gateway, gateway.shed_share > 0, dispatcher_.deadline());
 }
 
@@ -482,6 +502,7 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
     dispatcher_.SetDeadline(*policy_deadline_);
   }
   if ((response.tag() & kPingBit) != 0) {
+    gateway.has_envelope_room = frame::EnvelopeRoom::Get(pulse) >= kEnvelopeBytes;
     gateway.clock.OnEcho(now, static_cast<int64_t>(response.tag() << 1) >> 1);
     if (gateway.clock.standing().in_doubt()) Ping(now, gateway.link);
   }

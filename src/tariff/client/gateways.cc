@@ -163,14 +163,17 @@ Gateways::Gateway* Gateways::Next(Time now, Duration time_left, const Rhythm& rh
   return next == best_ || !next->IsOutlier(now, *best_, time_left, chance, rhythm) ? next : nullptr;
 }
 
-Gateways::Gateway* Gateways::Best(Time now, Duration time_left, const Rhythm& rhythm, Filter eligible) {
+Gateways::Gateway* Gateways::Best(Time now, Duration time_left, const Rhythm& rhythm, Filter eligible,
+                                  bool needs_hosts) {
   Gateway* best = nullptr;
   std::tuple<bool, bool, Duration> best_rank;
   const bool any_sound = std::ranges::any_of(all_, [&](const auto& gateway) {
     return gateway->usable() && !gateway->Ejected(now) && !gateway->Doubtful(now, rhythm);
   });
+  const bool any_will_do = !needs_hosts && std::ranges::none_of(all_, &Gateway::usable);
   for (const auto& gateway : all_) {
-    const bool takes = (gateway->serving || gateway->opening) && gateway->heard() && !gateway->retired;
+    const bool takes =
+        (gateway->serving || gateway->opening || any_will_do) && gateway->heard() && !gateway->retired;
     if (!takes || gateway->way() >= time_left || !eligible(*gateway)) continue;
     // Chance spreads the work of a gateway that has failed over those that are as good.
     const Duration extra = FromMillis(Millis(rhythm.pulse) * random_.Uniform() / 2) +

@@ -10,6 +10,7 @@
 #include "absl/functional/function_ref.h"
 #include "tariff/client/backlog.h"
 #include "tariff/client/product_deadlines.h"
+#include "tariff/client/report_window.h"
 #include "tariff/economy/last_found.h"
 #include "tariff/economy/random.h"
 #include "tariff/mesh/link_map.h"
@@ -26,7 +27,10 @@ class Gateways {
     std::optional<v1::ShedShares> shed_shares;
     std::shared_ptr<const ProductDeadlines> deadlines;  // null until it states them
     bool opening = false;
+    // Whether it takes a request that only the library's own fields put over the limit.
+    bool has_envelope_room = false;
     Backlog backlog;
+    ReportWindow reports;
     // When it was last pinged in its turn, and what `sent` was then.
     Time pinged_at = kLongAgo;
     uint64_t sent_by_ping = 0;
@@ -88,8 +92,8 @@ class Gateways {
   // The round trip beyond which a gateway is not in one of the kNearRegions.
   Duration NearTrip() const;
   // The one with the best score, among those whose way is shorter than `time_left`. One that is still opening
-  // comes last. May be null.
-  Gateway* Best(Time now, Duration time_left, const Rhythm& rhythm, Filter eligible);
+  // comes last. Unless the request `needs_hosts`, one that does not serve will do if none does. May be null.
+  Gateway* Best(Time now, Duration time_left, const Rhythm& rhythm, Filter eligible, bool needs_hosts = true);
   // One of the nearest region that has been heard since then, whether or not it serves. May be null.
   const Gateway* NearestHeard(Time since) const;
   // Whether the nearest region has more than one.

@@ -42,6 +42,7 @@ class Deframer {
   using LookAhead = absl::FunctionRef<size_t(std::string_view frames)>;
 
   explicit Deframer(size_t max_body) : max_body_(max_body) {}
+  void set_max_body(size_t max_body) { max_body_ = max_body; }
 
   // ResourceExhausted as soon as a header states too large a body. After that, or after `on_frame` says to
   // stop, it must not be fed again.

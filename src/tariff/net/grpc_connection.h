@@ -85,6 +85,8 @@ class GrpcCall {
   bool AskRoomFor(size_t bytes);
   // At a server: drops what was written, and ends the call with RESOURCE_EXHAUSTED.
   void Shed();
+  // At a server: the call's later messages may be this much over the limit, unless they are compressed.
+  void AllowOverLimit(size_t bytes) { deframer_.set_max_body(kMaxGrpcRequestBytes + bytes); }
   // At a server that has written nothing: if the call came through a proxy, fails it in the way that turns
   // the proxy to another server. Returns whether it did.
   bool SendProxyAway(std::string_view why);

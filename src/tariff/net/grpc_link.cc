@@ -9,6 +9,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/frame/codec.h"
+#include "tariff/frame/extra_field.h"
 #include "tariff/frame/messages.h"
 #include "tariff/frame/public_api.h"
 #include "tariff/mesh/candidates.h"
@@ -37,9 +38,9 @@ void Shrink(Message& reused, size_t bytes) {
 
 // False, with nothing written, if the frame is over a limit.
 template <class Frame>
-bool WriteFixed(GrpcCall& call, const Frame& frame) {
+bool WriteFixed(GrpcCall& call, const Frame& frame, size_t max_bytes = SIZE_MAX) {
   const absl::StatusOr<size_t> size = frame::Measure(frame);
-  if (!size.ok()) return false;
+  if (!size.ok() || 1 + *size > max_bytes) return false;
   if (char* room = call.Extend(1 + *size)) {
     room[0] = kFrameMark;
     frame::Write(frame, {room + 1, *size});
@@ -56,10 +57,11 @@ bool WriteCall(GrpcCall& stream, const frame::Call& call) {
   constexpr size_t kLargeBytes = 16 << 10;
   const frame::Request& request = call.request;
   if (request.payload.size() < kLargeBytes || !IsAllOf(request.bulk, request.payload))
-    return WriteFixed(stream, call);
+    return WriteFixed(stream, call, kMaxGrpcRequestBytes);
   const absl::StatusOr<size_t> size = frame::Measure(call);
-  if (size.ok()) stream.Write(kFrameMark + frame::WriteUpToPayload(call, *size), request.bulk);
-  return size.ok();
+  if (!size.ok() || 1 + *size > kMaxGrpcRequestBytes) return false;
+  stream.Write(kFrameMark + frame::WriteUpToPayload(call, *size), request.bulk);
+  return true;
 }
 
 // Names the request, if the fault lies only in its text or its size.
@@ -361,7 +363,10 @@ class StreamCall final : public ServedCall {
     received_ = response.received();
     v1::RankResponse counted = response;
     counted.set_received(received_ + unseen_);
-    if (counted.has_pulse() && counted.tag() != 0) counted.mutable_pulse()->set_frame_layout(frame::kLayout);
+    if (counted.has_pulse() && counted.tag() != 0) {
+      counted.mutable_pulse()->set_frame_layout(frame::kLayout);
+      frame::EnvelopeRoom::Add(*counted.mutable_pulse(), from_library_ ? kEnvelopeRoom : 0);
+    }
     Write(counted);
     if (!response.has_pulse()) Settle(response.tag(), response.request_id());
     FinishIfDone();
@@ -406,6 +411,8 @@ class StreamCall final : public ServedCall {
     ++messages_;
     if (bytes.starts_with(kFrameMark)) return OnFixed(now, bytes.substr(1));
     const absl::Status parsed = Parse(bytes, [&](v1::RankRequest& request) {
+      if (request.ping() && request.has_sent_us() && !std::exchange(from_library_, true))
+        AllowOverLimit(kEnvelopeRoom);
       if (request.ping() || Owe(request.tag(), request.request_id(), Footprint(bytes, request)))
         return Forward(now, arrived(), request);
       Answer(RefuseAsTooMany(request.tag(), request.request_id(), request.refused_before()));
@@ -474,6 +481,8 @@ class StreamCall final : public ServedCall {
   // Requests up to this size all count as that, so nothing need be remembered of each.
   static constexpr size_t kSmallBytes = 512;
   static constexpr Duration kTimeToRead = std::chrono::seconds(1);
+  // For what the library adds to a request, in either encoding.
+  static constexpr size_t kEnvelopeRoom = 256;
 
   struct Owed {
     size_t requests = 0;
@@ -487,6 +496,8 @@ class StreamCall final : public ServedCall {
   Owed small_;
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Owed> large_;
   std::optional<absl::Status> ending_;
+  // Its caller has sent a ping with a reading of its clock.
+  bool from_library_ = false;
   // Those read whole, and those that had begun to arrive when the server had drained.
   uint64_t messages_ = 0;
   std::optional<uint64_t> awaited_;

@@ -3,7 +3,7 @@
 #include <future>
 #include <system_error>
 
-#include "absl/strings/str_cat.h"
+#include "tariff/client/request_size.h"
 #include "tariff/net/errands.h"
 #include "tariff/net/grpc_connection.h"
 #include "tariff/net/grpc_link.h"
@@ -12,8 +12,8 @@
 namespace tariff {
 namespace {
 
-// Room for the fields that the library sets.
-constexpr size_t kAddedBytes = 64;
+static_assert(kMaxRequestBytes == kMaxGrpcRequestBytes);
+
 // Of the client's thread. It owes more than `kBurst` only in a burst, and a longer beginning met a stall.
 constexpr Duration kRefusalTime{1};
 constexpr Duration kBurst = FromMillis(2);
@@ -63,12 +63,10 @@ absl::StatusOr<std::unique_ptr<LoopClient>> LoopClient::Make(Loop& loop, const C
 
 template <class Request>
 uint64_t LoopClient::Send(Request&& request, Time deadline, Caller::Done&& done) {
-  // A gateway would end the whole stream for it, and so would each one that it was then sent to.
-  if (request.ByteSizeLong() > kMaxGrpcRequestBytes - kAddedBytes) {
-    v1::RankResponse response = ResponseTo(request);
-    response.set_error(absl::StrCat("the request is over the limit of ", kMaxGrpcRequestBytes, " bytes"));
-    done(network_.loop().Tick(), std::move(response));
-    return 0;
+  if (request.has_report()) {
+    v1::RankRequest report = std::forward<Request>(request);
+    SerializeReport(report);
+    return caller_->Rank(network_.loop().Tick(), std::move(report), deadline, std::move(done));
   }
   return caller_->Rank(network_.loop().Tick(), std::forward<Request>(request), deadline, std::move(done));
 }
@@ -104,11 +102,11 @@ Client::~Client() {
 }
 
 bool Client::AwaitServing(Duration timeout) {
-  for (const Time deadline = Now() + timeout;; std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
+  for (const Time began = Now();; std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
     const auto serving = std::make_shared<std::promise<bool>>();
     loop_.Post([this, serving] { serving->set_value(client_->Serving()); });
     if (serving->get_future().get()) return true;
-    if (Now() >= deadline) return false;
+    if (Now() - began >= timeout) return false;
   }
 }
 
@@ -121,11 +119,14 @@ void Client::Rank(v1::RankRequest request, Duration timeout, std::function<void(
     refusal.mutable_refusal()->set_reason(v1::Refusal::TOO_MANY_REQUESTS);
     return done(std::move(refusal));
   }
+  const Time called = Now();
+  // On the caller's thread, where it holds up no other request.
+  SerializeReport(request);
   timeout = std::clamp<Duration>(timeout, {}, std::chrono::hours(1));
   if (request.has_time_left_us()) timeout = std::clamp(Duration(request.time_left_us()), {}, timeout);
   request.set_time_left_us(timeout.count());
   ++waiting_;
-  loop_.Post([this, request = std::move(request), called = Now(), timeout, done = std::move(done)]() mutable {
+  loop_.Post([this, request = std::move(request), called, timeout, done = std::move(done)]() mutable {
     Begin(std::move(request), called, timeout,
           [this, done = std::move(done)](Time, v1::RankResponse&& response) {
             done(std::move(response));

@@ -4,7 +4,9 @@
 
 #include <cmath>
 #include <map>
+#include <set>
 
+#include "tariff/learn/stratum.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/policy/succession.h"
 
@@ -160,6 +162,32 @@ TEST(Estimator, GatewaysWithOneSeedGiveReceiptsThatDiffer) {
     return answer.tail->receipt();
   };
   EXPECT_NE(receipt(1), receipt(2)) << "the learner would take the second for a repeat";
+}
+
+TEST(Estimator, AReceiptTellsApartRequestsThatWereKeptFromDifferentDepths) {
+  Estimator estimator(nullptr, 1);
+  estimator.Adopt(
+      Snapshot::Make(FirstState(LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value())).value());
+  const auto stratum = [&](DepthSet excluded, std::optional<Duration> short_timeout = {},
+                           bool partial = false) {
+    frame::Work work;
+    work.request.receipt = true;
+    work.entry.short_timeout = short_timeout;
+    EXPECT_TRUE(estimator.Estimate(work).ok());
+    work.bid.study.Edit().set_partial(partial);
+    frame::Answer answer;
+    answer.depth = "200_none";
+    frame::ExcludedDepths::Add(*answer.tail.Edit().mutable_measured(), excluded);
+    estimator.OnAnswer(work, answer);
+    EXPECT_FALSE(answer.tail->has_measured());
+    return Stratum::Get(ReadReceipt(answer.tail->receipt()).value());
+  };
+  EXPECT_EQ(stratum(0), 0);
+  EXPECT_EQ(stratum(2, FromMillis(20)), stratum(2, FromMillis(21)));
+  const std::set strata{
+      stratum(0),          stratum(2), stratum(4), stratum(0, FromMillis(20)), stratum(0, FromMillis(50)),
+      stratum(0, {}, true)};
+  EXPECT_EQ(strata.size(), 6);
 }
 
 }  // namespace

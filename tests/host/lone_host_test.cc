@@ -6,6 +6,7 @@
 
 #include "fennel/emulated_host.h"
 #include "tariff/economy/estimate.h"
+#include "tariff/frame/extra_field.h"
 #include "tariff/frame/kept.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/file/policy_file.h"
@@ -27,6 +28,7 @@ class LoneHost : public testing::Test, public Network, public Ranker {
     Ranked Conclude(const Depth& /*depth*/) override {
       return {.items = {subject().request_id}, .payload = payload};
     }
+    DepthSet Excluded() const noexcept override { return payload == "bare" ? ~DepthSet{1} : 0; }
 
     std::string payload;
   };
@@ -38,7 +40,7 @@ class LoneHost : public testing::Test, public Network, public Ranker {
         scorers.light.item_cost_us = 50
         depths.base = { stages = [{ light = 100 }], quality = 1 }
         classes.plain = { lanes = 4 }
-        regions.east = {})",
+        regions.east = {})" + more_policy_,
                                             "test")
                                     .value();
     snapshot_ = Snapshot::Make(FirstState(policy)).value();
@@ -97,6 +99,7 @@ class LoneHost : public testing::Test, public Network, public Ranker {
 
   std::string scorer_keys_;
   Time now_{std::chrono::seconds(100)};
+  std::string more_policy_;
   SnapshotPtr snapshot_;
   uint64_t sent_ = 0;
   std::vector<v1::RankRequest> begun_;
@@ -107,6 +110,25 @@ class LoneHost : public testing::Test, public Network, public Ranker {
                              *this,
                              nullptr};
 };
+
+class LoneHostOfTwoDepths : public LoneHost {
+ protected:
+  LoneHostOfTwoDepths() { more_policy_ = "\ndepths.wide = { stages = [{ light = 200 }], quality = 2 }"; }
+};
+
+TEST_F(LoneHostOfTwoDepths, NamesTheDepthsThatItsRankerExcludedIfAReceiptIsWanted) {
+  const auto excluded = [&](std::string_view payload, bool receipt) {
+    SendWork(sent_ + 1, [&](frame::Work& work) {
+      work.request.payload = payload;
+      work.request.receipt = receipt;
+    });
+    RunFor(FromMillis(180));
+    return frame::ExcludedDepths::Get(replies_.back().outcome.answer.value().tail->measured());
+  };
+  EXPECT_EQ(excluded("bare", true), 2);
+  EXPECT_EQ(excluded("bare", false), 0);
+  EXPECT_EQ(excluded("full", true), 0);
+}
 
 TEST_F(LoneHost, ShowsItsRankerNothingOfAnEarlierRequest) {
   v1::Candidates candidates;

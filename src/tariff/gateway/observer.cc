@@ -1,9 +1,11 @@
 #include "tariff/gateway/observer.h"
 
+#include <bit>
 #include <cmath>
 
 #include "tariff/learn/fair_level.h"
 #include "tariff/learn/model.h"
+#include "tariff/learn/stratum.h"
 
 namespace tariff {
 namespace {
@@ -25,6 +27,17 @@ bool Sound(const wire::Guidance& guidance, const Catalog& catalog) {
   return guidance.layout() == catalog.layout() && by_depth(guidance.explore(), 0, 1) &&
          by_depth(guidance.mean_gain(), -2 * kMaxQuality, 2 * kMaxQuality) &&
          guidance.least_gain() <= kMaxQuality;
+}
+
+// By what may have kept the request from a depth: its ranker, its caller's estimate, or a short timeout, of
+// which those within a factor of two are alike.
+uint32_t StratumOf(const frame::Work& work, const frame::Answer& answer) {
+  const DepthSet excluded = frame::ExcludedDepths::Get(answer.tail->measured());
+  const std::optional<Duration>& timeout = work.entry.short_timeout;
+  const uint64_t haste = timeout ? std::bit_width(static_cast<uint64_t>(timeout->count())) : 0;
+  const uint64_t limits = 2 * haste + (work.bid.study->partial() ? 1 : 0);
+  if (excluded == 0 && limits == 0) return 0;
+  return static_cast<uint32_t>(Random::Mix(Random::Mix(excluded) + limits)) | 1;
 }
 
 }  // namespace
@@ -95,6 +108,7 @@ void Observer::OnAnswer(const frame::Work& work, const frame::Answer& answer) {
 }
 
 void Observer::Complete(const frame::Work& work, frame::Answer& answer) {
+  const uint32_t stratum = work.request.receipt ? StratumOf(work, answer) : 0;
   if (answer.tail) answer.tail.Edit().clear_measured();
   if (!work.request.receipt) return;
   const std::optional<int> depth = DepthOf(work, answer);
@@ -102,6 +116,7 @@ void Observer::Complete(const frame::Work& work, frame::Answer& answer) {
   wire::Sample sample = depth ? Describe(work, *depth) : wire::Sample();
   if (!depth) sample.set_id(random_.Next());
   sample.set_answered_at(clock_);
+  Stratum::Add(sample, stratum);
   receipt_layout_.FromCatalog(sample);
   answer.tail.Edit().set_receipt(MakeReceipt(sample));
 }
@@ -111,6 +126,7 @@ void Observer::AddMeasured(const frame::Work& work, int depth, const frame::Answ
   const wire::Study& study = *work.bid.study;
   if (measured.item_cost_us_size() != catalog().scorer_count() || !(guidance_->answer_share() > 0)) return;
   wire::Sample sample = Describe(work, depth);
+  Stratum::Add(sample, StratumOf(work, answer));
   sample.set_weight(1 / KeptShare(AnswerShare(), sample.explored()));
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     const float supplied = study.supplied_cost_us().empty() ? catalog().scorers()[scorer].item_cost_us

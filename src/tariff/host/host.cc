@@ -458,6 +458,9 @@ void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product&
                      allowed, *product.pace);
   job->set_candidates(request_.candidates().ids_size());
   if (!config_.tells_warm_from_cold) job->IgnoreWarmth();
+  // A depth that the host lacks says nothing of the request.
+  if (excluded != 0 && (work.request.receipt || work.bid.study->measure()))
+    job->ReportExcluded(excluded & product.depths);
   if (v1::Explanation* explanation = job->explanation()) {
     explanation->set_cell_price(work.terms.price.amount);
     explanation->set_backlog_ms(scheduler_.Backlog(now).amount);

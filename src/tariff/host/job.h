@@ -234,6 +234,8 @@ class Job final : public Pooled {
   // Asks the ranking whether a scorer's first items were warm. Comes before their Return.
   void NoteWarmth(int scorer, const Pace& pace);
   void IgnoreWarmth() { notes_warmth_ = false; }
+  // Has its answers name the depths that its ranking excluded, for the learner.
+  void ReportExcluded(DepthSet depths) { excluded_ = depths; }
   // Notes what a lane did, and learns this request's cost from `timing`, if that is known.
   // Returns whether that has borne out its gateway's prior.
   bool Return(const Batch& batch, const BatchResult& result,
@@ -459,6 +461,7 @@ class Job final : public Pooled {
   // Its side of any staged change.
   bool candidate_ = false;
   bool sampled_ = false;
+  DepthSet excluded_ = 0;
   // Its final answer, if that is deeper than the baseline.
   ConclusionPtr deeper_;
   // The baseline, taken before it was asked for, because a longer list was about to replace its last stage.

@@ -5,6 +5,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/depth_names.h"
+#include "tariff/frame/extra_field.h"
 #include "tariff/host/contain.h"
 #include "tariff/host/job.h"
 #include "tariff/mesh/cause.h"
@@ -104,7 +105,7 @@ int Job::Answer(frame::Answer& answer) {
   if (std::string own = warning.empty() ? Warning() : std::move(warning); !own.empty())
     answer.tail.Edit().set_warning(std::move(own));
   answer.depth = catalog().depths()[concluded_].name;
-  if (sampled_ || costs_.callers_costs() || reasons_ || candidate_) AddRareFields(answer);
+  if (sampled_ || costs_.callers_costs() || reasons_ || candidate_ || excluded_ != 0) AddRareFields(answer);
   return concluded_;
 }
 
@@ -112,6 +113,7 @@ void Job::AddRareFields(frame::Answer& answer) {
   v1::Answer& tail = answer.tail.Edit();
   if (sampled_ || costs_.callers_costs()) costs_.Report(*tail.mutable_measured(), sampled_);
   if (sampled_ && !resumed()) MeasureQuality(*tail.mutable_measured());
+  if (excluded_ != 0) frame::ExcludedDepths::Add(*tail.mutable_measured(), excluded_);
   if (reasons_) Explain(*reasons_, *tail.mutable_explanation() = reasons_->explanation);
   if (!candidate_) return;
   tail.mutable_depth()->assign(answer.depth);

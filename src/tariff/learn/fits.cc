@@ -1,6 +1,7 @@
 #include "tariff/learn/fits.h"
 
 #include <cmath>
+#include <map>
 
 #include "tariff/economy/estimate.h"
 #include "tariff/learn/exploration.h"
@@ -8,6 +9,7 @@
 #include "tariff/learn/regression.h"
 #include "tariff/learn/retention.h"
 #include "tariff/learn/spans.h"
+#include "tariff/learn/stratum.h"
 
 namespace tariff {
 namespace {
@@ -32,6 +34,8 @@ constexpr int kLeastAfterChange = 30;
 constexpr double kRounding = 1e-7;
 // Of its usual freedom, what a ratio has when a depth that it applies to has no samples.
 constexpr double kLeastFreedom = 0.02;
+// Each takes a column of the regression.
+constexpr size_t kMostStrata = 16;
 
 // How alike two depths' gains are expected to be: by an effect of each scorer, smooth in its number of items,
 // and by their interaction. Rows of the result are gains over the baseline.
@@ -65,6 +69,22 @@ double Events(const VectorXf& outcomes) {
   const Eigen::ArrayXd squares = (outcomes.cast<double>().array() - outcomes.cast<double>().mean()).square();
   return outcomes.minCoeff() < outcomes.maxCoeff() ? squares.sum() * squares.sum() / squares.square().sum()
                                                    : 0;
+}
+
+// Numbers the samples' strata from 0, commonest first. The rarest of very many share the last number.
+std::vector<int> NumberStrata(const std::vector<const wire::Sample*>& samples) {
+  std::map<uint64_t, int> counts;
+  for (const wire::Sample* sample : samples) ++counts[Stratum::Get(*sample)];
+  std::vector<std::pair<uint64_t, int>> commonest(counts.begin(), counts.end());
+  std::ranges::stable_sort(commonest, std::greater(), &std::pair<uint64_t, int>::second);
+  commonest.resize(std::min(commonest.size(), kMostStrata - 1));
+  std::vector<int> numbers;
+  numbers.reserve(samples.size());
+  for (const wire::Sample* sample : samples) {
+    const auto found = std::ranges::find(commonest, Stratum::Get(*sample), &std::pair<uint64_t, int>::first);
+    numbers.push_back(static_cast<int>(found - commonest.begin()));
+  }
+  return numbers;
 }
 
 // Sums for the slope of errors against a scorer's steps.
@@ -112,7 +132,8 @@ class GainRows {
   std::vector<float> blind_gains_;
   std::vector<size_t> places_;
   bool enough_ = false;
-  // The rows whose span has another depth, or that are paired.
+  std::vector<int> strata_;  // by row
+  // The rows whose span has another depth in their stratum, or that are paired.
   std::vector<int> comparing_;
   int first_at_level_ = 0;
   MatrixXf steps_;  // by row and scorer
@@ -165,6 +186,7 @@ GainRows::GainRows(const Catalog& catalog, const wire::Model& incumbent, float u
     std::ranges::copy(sample.supplied_steps(), steps.begin());
     steps_.row(row) = VectorXf::Map(steps.data(), steps_.cols());
   }
+  strata_ = NumberStrata(problem_.rows);
   span_ends_ = CutSpans(problem_.cells, 2 * catalog.depth_count(), targets);
   first_at_level_ = LastTurnOfLevel(problem_.cells, 2 * catalog.depth_count(), targets);
   SetRetention(usual_gain);
@@ -172,14 +194,19 @@ GainRows::GainRows(const Catalog& catalog, const wire::Model& incumbent, float u
   SetPatterns();
 }
 
-// A span with one depth shows its level, and no gain.
+// A stratum with one depth in a span shows its level, and no gain.
 void GainRows::SetRetention(float usual_gain) {
   std::vector<double> counts(catalog_.depth_count());
   for (int first = 0; const int end : span_ends_) {
-    const auto cells = std::span(problem_.cells).subspan(first, end - first);
-    const bool compares = std::ranges::min(cells) < std::ranges::max(cells);
+    std::array<std::optional<int>, kMostStrata> first_cells;
+    std::array<bool, kMostStrata> compares{};
+    for (int row = first; row < end; ++row) {
+      std::optional<int>& cell = first_cells[strata_[row]];
+      if (!cell) cell = problem_.cells[row];
+      compares[strata_[row]] |= cell != problem_.cells[row];
+    }
     for (; first < end; ++first) {
-      if (!compares && !Paired(first)) continue;
+      if (!compares[strata_[first]] && !Paired(first)) continue;
       comparing_.push_back(first);
       ++counts[problem_.rows[first]->depth()];
       if (Paired(first)) ++counts[kBaseline];
@@ -228,7 +255,8 @@ void GainRows::SetNuisance() {
   const auto rows = static_cast<int>(size());
   MatrixXf& nuisance = problem_.nuisance;
   const auto spans = std::ssize(span_ends_);
-  nuisance.setZero(rows, spans + 1);
+  // The spans' levels, the supplied baseline, and how far each other stratum's level is from the first's.
+  nuisance.setZero(rows, spans + 1 + std::ranges::max(strata_));
   VectorXf unpaired(rows);
   std::vector<float> baselines(rows);
   std::ranges::transform(problem_.rows, baselines.begin(), &wire::Sample::supplied_baseline);
@@ -237,6 +265,7 @@ void GainRows::SetNuisance() {
     unpaired[row] = Paired(row) ? 0 : 1;
     nuisance(row, std::ranges::upper_bound(span_ends_, row) - span_ends_.begin()) = unpaired[row];
     nuisance(row, spans) = fence.DrawIn(baselines[row]);
+    if (strata_[row] > 0) nuisance(row, spans + strata_[row]) = unpaired[row];
   }
   if (unpaired.sum() == 0) {
     nuisance.resize(rows, 0);

@@ -6,7 +6,7 @@
 
 **Cause.** The meter wanted one and a half times a call's length to fit in a window of one second. A job whose call could never fit was stopped, and did not aim lower.
 
-**Fix.** No call puts more than a second into any window. So one that is too long for the usual margin asks for that much, or for all the room that rested lanes can have. A job whose target still cannot fit aims at the depth before it.
+**Fix.** No call puts more than a second into any window. So one that is too long for the usual margin asks for that much, or for all the room that rested lanes can have. A job whose target still cannot fit aims at the depth before it, and a listwise baseline that cannot fit is refused at once, with its cause in the log.
 Under a cap a call must also fit in a sublease, so this applies only without one. Below an allowance of about a half, a lane's lead on its pace binds before its window does: four lanes at 0.3 still make no call of over 0.73 s.
 
 **Cost.** On less than one lane's allowance, such a call has less than the usual room to run over.

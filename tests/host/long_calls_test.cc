@@ -64,9 +64,11 @@ TEST_F(LongCalls, ABaselineRunsWithinTheHardLimit) {
   }
 }
 
-TEST_F(LongCalls, OneThatWouldPassTheHardLimitNeverRuns) {
+TEST_F(LongCalls, OneThatWouldPassTheHardLimitIsRefusedAtOnce) {
   StartWith(1, 0.9, {1200});
-  EXPECT_NE(ServeSlowly(), "1200");
+  const Time began = now_;
+  EXPECT_EQ(ServeSlowly(), "OVER_HARD_LIMIT");
+  EXPECT_LT(now_ - began, kWindow);
   EXPECT_TRUE(calls_.empty());
 }
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "absl/strings/str_format.h"
 #include "tariff/host/scheduler.h"
 #include "tariff/mesh/silence.h"
 
@@ -106,6 +107,21 @@ bool Scheduler::AllBaselinesFit(Time now, const Job& job, bool may_bounce, float
 
 std::optional<Ledger::Refusal> Scheduler::Misfit(Time now, const Job& job, bool may_bounce) {
   if (job.resumed()) return std::nullopt;
+  if (const std::optional<Job::Ready>& ready = job.ready(); ready && job.any_listwise()) {
+    const Compute call = paces_.Fixed(ready->scorer) + ready->item_cost;
+    if (!job.NextIsOptional() && lanes_.NeverFits(now, FromMillis(call.amount), /*optional=*/false)) {
+      listener_.OnRankerError(
+          now,
+          absl::ResourceExhaustedError(absl::StrFormat(
+              "one call of the baseline takes about %.0f ms, which host_budget does not allow on these lanes",
+              call.amount)));
+      return Ledger::Refusal{0,
+                             v1::Refusal::OVER_HARD_LIMIT,
+                             kWindow,
+                             call,
+                             {Millis(kWindow) * static_cast<float>(lanes_.pooled())}};
+    }
+  }
   const float duty = 1 / (1 + (1 / lanes_.Duty(now) - 1) * (1 + kQueueOverrun));
   if (AllBaselinesFit(now, job, may_bounce, duty)) return std::nullopt;
   // It must fit behind the baselines due before it, and leave those due after it their time.

@@ -205,13 +205,14 @@ Duration HttpLink::TimeOf(v1::RankRequest& stated) const {
 
 void HttpLink::Convert(Conversions::Kind kind, size_t bytes, Time until, Loop::Task work, Loop::Task then) {
   conversion_due_.Set(until);
-  conversion_ = context_.conversions.Add(kind, bytes, std::move(work), [this, then = std::move(then)] {
+  converts_answer_ = kind == Conversions::Kind::kAnswer;
+  conversion_ = context_.conversions.Add(kind, bytes, std::move(work), [this, until, then = std::move(then)] {
     const auto self = shared_from_this();
     conversion_due_.Cancel();
+    if (!converts_answer_ && Now() >= until) return OnConversionOverdue();
     conversion_.reset();
     then();
   });
-  converts_answer_ = kind == Conversions::Kind::kAnswer;
 }
 
 void HttpLink::OnConversionOverdue() {

@@ -20,8 +20,10 @@ A probe's success lasts ten times as long as the quickest probe took, and 5 ms a
 
 A look-up lasts 100 ms. A call waits for the next for 20 ms at most, and not at all while the name server is slower than that. A look-up that fails changes nothing.
 
+On the host's own machine, the kernel also says which socket listens, and whose it is. That lasts 1 ms. A new socket is probed anew, and one of a user who is not trusted gets no call.
+
 ## What it cannot see
 
-- A restart that is complete within one success's life.
+- A restart on another machine, or behind a master, that is complete within one success's life.
 - A call that was already in a master's backlog when its worker died. The next call's probe finds the new worker out.
 - One loading worker among several behind one port, if the probe reaches another.

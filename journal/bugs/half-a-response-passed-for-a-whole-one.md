@@ -12,4 +12,4 @@ To refuse all such bodies would be sound, but would stop every small service on 
 
 **Cost.** A second connection for each response without framing. That one leaves a port in `TIME_WAIT`, which by Linux's defaults bounds such a service on another machine to about 470 calls a second.
 
-**Tests.** `ServiceConnectionTest.ABodyThatEndsAtTheClose*`, and the exact requests in `ServiceRequest.*`.
+**Tests.** `ServiceConnectionTest.ABodyThatEndsAtTheClose*`, and the exact requests in `ServiceRequest.*`. `KnownBugOfServices.*` is expected to fail.

@@ -81,7 +81,7 @@ class Replica:
                 if not (status := replica.status_for(call)):
                     self.close_connection = True
                     return
-                echo = self.path.encode() + b"\n" + body
+                echo = self.path.encode() + b"\n" + body + bytes(int(call.query.get("padding", 0)))
                 self.send_response_only(status)
                 self.send_header("Content-Length", str(len(echo)))
                 self.send_header("Set-Cookie", "seen=1")

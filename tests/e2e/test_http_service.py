@@ -9,6 +9,7 @@ import socket
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -240,3 +241,19 @@ def test_a_handler_that_hangs_stops_no_other_request(new_fleet):
         time.sleep(0.1)
     ended.set()
     promise(status == 200, "a service that answers other requests gets them")
+
+
+@known_bug("freed memory, and the copies of a passing answer, are outside --memory-mb", certain=False)
+def test_bursts_of_long_answers_keep_a_gateway_within_its_memory(new_fleet):
+    new_fleet.start_routers(POLICY, "--memory-mb", 32)
+    new_fleet.add_replica()
+    new_fleet.await_depth("full", **VALUABLE)
+
+    def peak_mb():
+        status = Path(f"/proc/{new_fleet.pid('gateway0')}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0]) / 1024
+
+    before = peak_mb()
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda n: new_fleet.ask(f"/?padding={(n % 7 + 1) << 20}", X_Tariff_Value=0), range(40)))
+    promise(peak_mb() - before <= 32, "the gateway grows by no more than --memory-mb")

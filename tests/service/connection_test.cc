@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -172,6 +173,14 @@ TEST_F(ServiceConnectionTest, ACallThatHangsEndsOnceItsServiceDropsItWhenAsked) 
   // A close would end this body, were it not the host that asked for it.
   replies_ = {{kPacked}};
   EXPECT_EQ(Call({.cancel_at = Now() + 200ms}), "DEADLINE_EXCEEDED");
+}
+
+using KnownBugOfServices = ServiceConnectionTest;
+
+TEST_F(KnownBugOfServices, HalfOfATextOfNoStatedLengthPassesIfItsServiceLives) {
+  replies_ = {{"HTTP/1.0 200 OK\r\n\r\nthe first of two lines\n", true}};
+  const std::string taken = Call();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(taken, "ABORTED"), "the first of two lines");
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "tariff/service/replica.h"
 
+#include <unistd.h>
+
 #include <deque>
 
 #include "net/harness.h"
@@ -14,6 +16,13 @@ class ReplicaTest : public NetTest, Stream::Handler {
     EXPECT_TRUE(RunUntil([&] { return replica_.ready(); }));
   }
 
+  std::unique_ptr<Listener> Listen(const std::string& address) {
+    const auto accept = [this](std::unique_ptr<Stream> stream) {
+      streams_.emplace_back(std::move(stream))->Start(*this);
+    };
+    return Listener::Open(loop_, address, {}, accept).value();
+  }
+
   bool MayCall() {
     std::optional<bool> may;
     replica_.Confirm(Now(), [&](Time /*now*/, const absl::Status& ready) { may = ready.ok(); });
@@ -25,14 +34,11 @@ class ReplicaTest : public NetTest, Stream::Handler {
   int health_ = 200;
   int probes_ = 0;
   std::deque<std::unique_ptr<Stream>> streams_;
-  std::unique_ptr<Listener> listener_ =
-      Listener::Open(loop_, "127.0.0.1:0", {}, [this](std::unique_ptr<Stream> stream) {
-        streams_.emplace_back(std::move(stream))->Start(*this);
-      }).value();
+  std::unique_ptr<Listener> listener_ = Listen("127.0.0.1:0");
   const Service service_ =
       Service::From({.url = "http://" + listener_->address(), .depth_query = "d", .health_path = "/up"})
           .value();
-  Replica replica_{loop_, service_};
+  Replica replica_{loop_, service_, {}};
 
  private:
   void OnReady(Time /*now*/, const Credential& /*peer*/) override {}
@@ -74,6 +80,22 @@ TEST_F(ReplicaTest, CallsThatComeTogetherShareOneProbe) {
   }
   EXPECT_TRUE(RunUntil([&] { return confirmed == 8; }));
   EXPECT_EQ(probes, 1);
+}
+
+TEST_F(ReplicaTest, AnotherUserWhoTakesItsPortGetsNoCallUnlessTrusted) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can listen as another user";
+  constexpr uid_t kStranger = 54321;
+  listener_.reset();
+  ASSERT_EQ(seteuid(kStranger), 0);
+  listener_ = Listen(service_.address);
+  ASSERT_EQ(seteuid(0), 0);
+  const Time lapsed = Now() + 2ms;
+  RunUntil([&] { return Now() > lapsed; });
+  EXPECT_FALSE(MayCall());
+
+  const Service unprobed = Service::From({.url = "http://" + service_.address, .depth_query = "d"}).value();
+  const Replica trusting(loop_, unprobed, {.users = {kStranger}});
+  EXPECT_TRUE(RunUntil([&] { return trusting.ready(); }));
 }
 
 }  // namespace

@@ -32,7 +32,7 @@ std::string Decoded(absl::string_view text) {
 // takes `depth[]` and `depth[0]` for parts of `depth`. Express does so with `[depth]` too.
 bool Sets(absl::string_view pair, std::string_view name) {
   const std::string decoded = Decoded(pair.substr(0, pair.find('=')));
-  std::string_view key = decoded.c_str();
+  std::string_view key = std::string_view(decoded).substr(0, decoded.find('\0'));
   key.remove_prefix(std::min(key.find_first_not_of(" \t["), key.size()));
   return MayBeTakenFor(key, name) || MayBeTakenFor(key.substr(0, key.find_first_of("[]")), name);
 }

@@ -17,14 +17,16 @@ constexpr int kProbesOfTrust = 10;
 constexpr Duration kLeastTrust = FromMillis(5);
 // One that lasts this long took long, so it is renewed before any call has to wait for that.
 constexpr Duration kRenewedTrust = FromMillis(200);
+constexpr Duration kListenerLasts = FromMillis(1);
 constexpr Duration kNameLasts = FromMillis(100);
 constexpr Duration kLongestWaitForName = FromMillis(20);
 
 }  // namespace
 
-Replica::Replica(Loop& loop, const Service& service)
+Replica::Replica(Loop& loop, const Service& service, LocalUsers trusted)
     : loop_(loop),
       service_(service),
+      trusted_(std::move(trusted)),
       probes_(loop, service.address, std::bind_front(&Replica::OnProbed, this)) {
   next_probe_.Set(Now());
 }
@@ -39,7 +41,7 @@ void Replica::Advance(Time now) {
   if (waiting_.empty()) return;
   if (!ready_) return refusal_.Set(now);
   if (awaits_name_) return;
-  now < ready_until_ ? Tell(now, absl::OkStatus()) : Probe(now);
+  CheckListener(now).ok() && now < ready_until_ ? Tell(now, absl::OkStatus()) : Probe(now);
 }
 
 void Replica::Tell(Time now, const absl::Status& ready) {
@@ -76,6 +78,17 @@ void Replica::OnFound(const Endpoints& found) {
   Advance(now);
 }
 
+const absl::Status& Replica::CheckListener(Time now) {
+  if (!local_ || now < listener_until_) return listener_.trusted;
+  listener_until_ = now + kListenerLasts;
+  // The user database may be slow, so it is asked only about a listener that is not yet trusted.
+  if (!listener_.trusted.ok() || WhoListens(service_.address, {}).key != listener_.key) {
+    listener_ = WhoListens(service_.address, trusted_);
+    ready_until_ = kLongAgo;
+  }
+  return listener_.trusted;
+}
+
 void Replica::Probe(Time now) {
   if (probed_at_) return;
   probed_at_ = now;
@@ -87,7 +100,11 @@ void Replica::Probe(Time now) {
 
 void Replica::OnProbed(Time now, const absl::StatusOr<ServiceConnection::Response>& response) {
   const Duration took = now - std::exchange(probed_at_, std::nullopt).value_or(now);
-  if (response.ok() && response->status / 100 == 2) {
+  listener_until_ = kLongAgo;
+  absl::Status fit = response.ok() ? CheckListener(now) : response.status();
+  if (fit.ok() && response->status / 100 != 2)
+    fit = absl::UnavailableError(absl::StrCat(service_.health_path, " answered ", response->status));
+  if (fit.ok()) {
     ready_ = true;
     endpoint_ = response->from;
     quickest_probe_ = std::min(quickest_probe_, took);
@@ -99,9 +116,7 @@ void Replica::OnProbed(Time now, const absl::StatusOr<ServiceConnection::Respons
   ready_until_ = kLongAgo;
   if (std::exchange(endpoint_, std::nullopt) && absl::IsUnavailable(response.status())) return Probe(now);
   ready_ = false;
-  const std::string why = response.ok() ? absl::StrCat(service_.health_path, " answered ", response->status)
-                                        : std::string(response.status().message());
-  WarnRarely(absl::StrCat("waiting for the service at ", service_.address, ": ", why));
+  WarnRarely(absl::StrCat("waiting for the service at ", service_.address, ": ", fit.message()));
   next_probe_.Set(now + kProbePeriod);
   Advance(now);
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "tariff/net/listening.h"
 #include "tariff/service/service.h"
 #include "tariff/service/service_connection.h"
 
@@ -12,14 +13,15 @@ namespace tariff::service {
 
 // Where the service is, and whether it is ready.
 //
-// Invariant: a call begins only just after the service's name stood for its address and its health path
-// succeeded. A restart or a move need not break any call, so both facts expire (journal/replica-checks.md).
+// Invariant: a call begins only just after the service's name stood for its address, its health path
+// succeeded, and a trusted user listened at any loopback port. A restart or a move need not break any call,
+// so these facts expire (journal/replica-checks.md).
 class Replica {
  public:
   using Confirmed = std::function<void(Time now, const absl::Status& ready)>;
 
   // `service` outlives it.
-  Replica(Loop& loop, const Service& service);
+  Replica(Loop& loop, const Service& service, LocalUsers trusted);
 
   // While this is false, the replica is probed again and again.
   bool ready() const { return ready_; }
@@ -37,6 +39,8 @@ class Replica {
   void Advance(Time now);
   void LookUp(Time now);
   void OnFound(const Endpoints& found);
+  // On this machine. A new listener must pass the health path anew.
+  const absl::Status& CheckListener(Time now);
   void Probe(Time now);
   void OnProbed(Time now, const absl::StatusOr<ServiceConnection::Response>& response);
   void Tell(Time now, const absl::Status& ready);
@@ -52,6 +56,12 @@ class Replica {
   // Calls wait for a look-up, unless the last one was too slow.
   bool awaits_name_ = false;
   bool names_are_slow_ = false;
+
+  const LocalUsers trusted_;
+  const bool local_ = IsLoopback(service_.address);
+  // OK until one is first seen, since a port may be only a rule of the firewall.
+  Listening listener_;
+  Time listener_until_ = kLongAgo;
 
   bool ready_ = false;
   Time ready_until_ = kLongAgo;

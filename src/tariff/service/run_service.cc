@@ -25,7 +25,7 @@ CLI::Option* AddServiceFlags(CLI::App& command, ServiceOptions& options) {
       "What to send in place of each depth's items")
       ->delimiter(',');
   add("--health-path", options.health_path, "PATH",
-      "After a start, no work is taken until a GET of this succeeds");
+      "The service is called only while a GET of this succeeds");
   return url;
 }
 
@@ -35,7 +35,8 @@ absl::Status RunServiceHost(const HostOptions& host, const ServiceOptions& optio
   absl::StatusOr<HostProcess> process = HostProcess::Make(host);
   if (!process.ok()) return process.status();
   ServiceRanker ranker(*service);
-  ServiceLanes lanes(process->node().loop(), host.lanes, *service, patience, host.longest_hang);
+  ServiceLanes lanes(process->node().loop(), host.lanes, *service, process->node().local_users(), patience,
+                     host.longest_hang);
   return process->Run(ranker, lanes);
 }
 

@@ -139,8 +139,9 @@ void ServiceConnection::OnEnd(Time now, std::string_view why) {
 }
 
 void ServiceConnection::AskToDrop() {
+  if (!stream_) return Finish(loop_.Tick(), absl::DeadlineExceededError("no connection"));
   cancelled_ = true;
-  if (stream_) shutdown(socket_, SHUT_WR);
+  shutdown(socket_, SHUT_WR);
 }
 
 void ServiceConnection::OnBodyEndedByClose(Time now) {

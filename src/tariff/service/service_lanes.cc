@@ -79,13 +79,13 @@ class ServiceLanes::Lane {
   Time sent_at_;
 };
 
-ServiceLanes::ServiceLanes(Loop& loop, int count, const Service& service, Duration patience,
-                           Duration longest_call)
+ServiceLanes::ServiceLanes(Loop& loop, int count, const Service& service, const LocalUsers& trusted,
+                           Duration patience, Duration longest_call)
     : RealLanes(count),
       service_(service),
       patience_(patience),
       longest_call_(longest_call),
-      replica_(loop, service) {
+      replica_(loop, service, trusted) {
   for (int lane = 0; lane < count; ++lane) lanes_.push_back(std::make_unique<Lane>(*this, loop, lane));
 }
 

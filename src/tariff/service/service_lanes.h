@@ -17,7 +17,8 @@ namespace tariff::service {
 class ServiceLanes final : public RealLanes {
  public:
   // A call that has outrun its limit by `patience` counts as lost, whatever comes of it.
-  ServiceLanes(Loop& loop, int count, const Service& service, Duration patience, Duration longest_call);
+  ServiceLanes(Loop& loop, int count, const Service& service, const LocalUsers& trusted, Duration patience,
+               Duration longest_call);
   ~ServiceLanes() override;
 
   bool interruptible() const override { return false; }

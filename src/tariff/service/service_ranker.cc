@@ -33,6 +33,7 @@ Ranked ServiceRanking::Conclude(const Depth& depth) {
 
 std::vector<std::string> ServiceRanker::Scorers() const {
   std::vector<std::string> scorers;
+  scorers.reserve(service_.values.size() + 1);
   for (const auto& [items, value] : service_.values) scorers.push_back(Inventory::Size(items));
   if (!scorers.empty()) scorers.emplace_back("*");
   return scorers;

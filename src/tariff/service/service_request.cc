@@ -66,7 +66,7 @@ absl::StatusOr<std::vector<std::string>> CutBody(const Service& service, const H
 // A gateway packs no chunks, but a caller's own payload may have them.
 absl::StatusOr<std::string_view> UnpackRequest(HttpReader& reader, std::string_view payload,
                                                std::string& joined) {
-  const absl::StatusOr<std::string_view> body = reader.Unpack(payload);
+  absl::StatusOr<std::string_view> body = reader.Unpack(payload);
   if (!body.ok() || !reader.head().chunked) return body;
   std::string_view chunks = *body;
   const absl::StatusOr<bool> whole = reader.ReadBody(chunks, joined, payload.size());

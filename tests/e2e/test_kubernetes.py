@@ -50,6 +50,21 @@ def count_hosts(cluster, release):
     return json.loads(cluster.sh(f"kubectl get deployment {release}-host-a -o json"))["spec"]["replicas"]
 
 
+def count_coordinators(cluster):
+    return json.loads(cluster.sh("kubectl get statefulset east-coordinator -o json"))["spec"]["replicas"]
+
+
+def set_coordinators(cluster, values, rolls_out=True):
+    """Returns what Helm says. No pod runs, so a StatefulSet that is made anew stands in for a rollout."""
+    upgrade = "helm upgrade --install east deploy/helm/tariff -f east.yaml"
+    said = cluster.sh(f"{upgrade} --set '{values}' 2>&1 || true")
+    if rolls_out:
+        cluster.sh("""kubectl delete statefulset east-coordinator
+            helm get manifest east | kubectl apply --server-side --field-manager helm -f -
+            kubectl wait statefulset east-coordinator --for 'jsonpath={.status.observedGeneration}=1'""")
+    return said
+
+
 @isolated
 def test_a_region_installs_and_refuses_nothing_while_every_pod_is_replaced(own, _servers):
     secrets, install, upgrade, request = STEPS
@@ -140,6 +155,48 @@ def test_no_upgrade_takes_hosts_from_an_autoscaled_class(own, _servers):
             assert [hosts_after(AUTOSCALED) for _ in range(2)] == [9, 9]
 
 
+@isolated
+def test_coordinators_of_other_regions_count_only_once_they_can_vote(own, _servers):
+    write_values_without_pods(own, {"replicas": 1})
+    others = "coordinator.otherRegions={west:7000,north:7000},coordinator.replicas="
+    with empty_cluster(own) as cluster:
+        set_coordinators(cluster, "coordinator.replicas=3")
+        assert "no majority" in set_coordinators(cluster, others + "1", rolls_out=False)
+        set_coordinators(cluster, others + "3", rolls_out=False)
+        assert "no majority" in set_coordinators(cluster, others + "1")
+        assert count_coordinators(cluster) == 3
+        set_coordinators(cluster, others + "1", rolls_out=False)
+        assert count_coordinators(cluster) == 1
+
+
+@isolated
+def test_beside_plain_etcd_coordinators_go_only_once_the_rest_can_restart_without_them(own, _servers):
+    write_values_without_pods(own, {"replicas": 1})
+    replicas = "store.prefix=/a/,coordinator.replicas="
+    with empty_cluster(own) as cluster:
+        set_coordinators(cluster, replicas + "5")
+        set_coordinators(cluster, replicas + "4")
+        assert count_coordinators(cluster) == 4
+        for rolls_out in (False, True):
+            assert "the same upgrade again" in set_coordinators(cluster, replicas + "3", rolls_out)
+            assert count_coordinators(cluster) == 4
+        assert "east-coordinator-3" not in cluster.sh("helm get manifest east")
+        assert "again" not in set_coordinators(cluster, replicas + "3", rolls_out=False)
+        assert count_coordinators(cluster) == 3
+
+
+@known_bug("a rollback reads nothing from the cluster, so the chart cannot refuse it")
+@isolated
+def test_no_rollback_deletes_most_coordinators(own, _servers):
+    write_values_without_pods(own, {"replicas": 1})
+    with empty_cluster(own) as cluster:
+        for replicas in (1, 3):
+            set_coordinators(cluster, f"coordinator.replicas={replicas}", rolls_out=False)
+        assert count_coordinators(cluster) == 3
+        cluster.sh("helm rollback east 1 || true")
+        promise(count_coordinators(cluster) > 1, "a majority of the voters")
+
+
 @known_bug("a rollback applies the count that the chart read for that revision")
 @isolated
 def test_no_rollback_takes_hosts_from_an_autoscaled_class(own, _servers):
@@ -174,7 +231,14 @@ def test_large_numbers_reach_the_command_line_whole(tmp_path):
     assert re.search(r'--seed\s+- "12000000"\s+- "0.5"', subprocess.check_output(command, text=True))
 
 
+def test_a_third_site_runs_no_routers():
+    values = "region=site,image=b,coordinator.replicas=1,matcher.replicas=0,gateway.replicas=0"
+    command = [TOOLS / "helm", "template", ROOT / "deploy/helm/tariff", "--set", values]
+    assert subprocess.check_output(command, text=True).count("replicas: 0") == 2
+
+
 @pytest.mark.parametrize("values, cause", [
+    ("matcher.replicas=0", "need a matcher"),
     ("region=", "region"),
     ("hosts.gen2.replica=2", "replica"),
     ("hosts.gen2.lanes=2", "needs replicas or autoscaling"),

@@ -16,18 +16,22 @@ metadata:
 {{ .root.Release.Name }}-{{ .name }}.{{ .root.Release.Namespace }}.svc.{{ .root.Values.clusterDomain }}
 {{- end }}
 
-{{/* Each pod of a StatefulSet at `port`, and then `others`, with commas between. */}}
+{{/* Each pod of a StatefulSet at `port`, and then `others`, with commas between. `count` overrides its replicas. */}}
 {{- define "tariff.members" -}}
 {{- $all := list }}
-{{- range until (int (get .root.Values .name).replicas) }}
+{{- range until (int (default (get .root.Values .name).replicas .count)) }}
 {{- $all = append $all (printf "%s-%s-%d.%s:%d" $.root.Release.Name $.name . (include "tariff.domain" $) $.port) }}
 {{- end }}
 {{- concat $all (default list .others) | join "," }}
 {{- end }}
 
-{{/* These two take the chart's context. */}}
+{{/* These take the chart's context. */}}
 {{- define "tariff.coordinators" -}}
 {{ include "tariff.members" (dict "root" . "name" "coordinator" "port" 7000) }}
+{{- end }}
+
+{{- define "tariff.peers" -}}
+{{ include "tariff.members" (dict "root" . "name" "coordinator" "port" 7000 "others" .Values.coordinator.otherRegions) }}
 {{- end }}
 
 {{- define "tariff.store" -}}

@@ -3,15 +3,7 @@
 {{- end }}
 {{- $it := dict "root" . "name" "coordinator" "values" .Values.coordinator "keys" (list "coordinator" "store-client") }}
 {{- $_ := set $it "ports" (dict "nodes" 7000 "pages" 7800) }}
-{{- $all := include "tariff.members" (dict "root" . "name" "coordinator" "port" 7000 "others" .Values.coordinator.otherRegions) }}
-{{- /* Pods go before the others have the new list, and only a majority can remove a member. */}}
-{{- with lookup "apps/v1" "StatefulSet" .Release.Namespace (print .Release.Name "-coordinator") }}
-{{- $others := len $.Values.coordinator.otherRegions }}
-{{- $staying := add $.Values.coordinator.replicas $others }}
-{{- if and $.Values.coordinator.replicas (le (mul 2 $staying) (add .spec.replicas $others)) }}
-{{- fail (printf "%d of the fleet's %d coordinators are no majority, and could not remove the rest. Lower coordinator.replicas in smaller steps" $staying (add .spec.replicas $others)) }}
-{{- end }}
-{{- end }}
+{{- $all := include "tariff.peers" . }}
 {{- $command := list "tariff" "coordinator" "--listen=[$(POD_IP)]:7000" "--http=[$(POD_IP)]:7800"
       "--data=/var/lib/tariff/coordinator" (print "--region=" .Values.region)
       (printf "--name=%s-$(POD_NAME)" .Values.region)
@@ -47,7 +39,7 @@ apiVersion: apps/v1
 kind: StatefulSet
 {{ include "tariff.metadata" $it }}
 spec:
-  replicas: {{ .Values.coordinator.replicas }}
+  replicas: {{ include "tariff.keptCoordinators" . | default .Values.coordinator.replicas }}
   serviceName: {{ .Release.Name }}-coordinator
   podManagementPolicy: Parallel
   minReadySeconds: 10

@@ -1,3 +1,6 @@
+{{- if and (not .Values.matcher.replicas) (or .Values.gateway.replicas .Values.hosts) }}
+{{- fail "gateways and hosts need a matcher, so matcher.replicas must be at least 1" }}
+{{- end }}
 {{- $shared := list "--http=[$(POD_IP)]:7800" (print "--region=" .Values.region)
       (print "--coordinators=" (include "tariff.coordinators" .)) }}
 

@@ -177,6 +177,54 @@ TEST_F(Restores, ARecoveryKeepsAChangeThatCoordinatorsHold) {
   EXPECT_NE(SetBudget(0.6), 0);
 }
 
+TEST_F(Restores, ABackupBringsBackNoCapThatHasEndedAndLiftsNoneThatHasBegun) {
+  constexpr int64_t kAnHourAgo = kRightClock / 1'000'000 - 3600;
+  wire::Policy policy = store().newest()->policy();
+  for (const char* name : {"ended", "begun"}) {
+    wire::Policy::PowerCap& cap = *policy.add_power_caps();
+    cap.set_name(name);
+    cap.set_share(0.5);
+  }
+  policy.mutable_power_caps(0)->set_end(kAnHourAgo);
+  policy.mutable_power_caps(1)->set_start(kAnHourAgo);
+  RestoreStore(Snapshot::Make(WithPolicy(store().newest()->state(), policy)).value(), kRightClock);
+  const size_t taken_up = store().versions().size();
+  RunFor(4s);
+  const auto& caps = store().versions().at(taken_up)->policy().power_caps();
+  ASSERT_EQ(caps.size(), 1);
+  EXPECT_EQ(caps[0].name(), "begun");
+  EXPECT_EQ(caps[0].start(), 0);
+}
+
+// Whether routers are there to say which fleet is the true one.
+class RestoreOverAFalseFleet : public Restores, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, RestoreOverAFalseFleet, testing::Bool());
+
+TEST_P(RestoreOverAFalseFleet, IsTakenUpThoughTheCoordinatorsRestartOneAtATime) {
+  SetBudget(0.5);
+  const SnapshotPtr backup = store().newest();
+  CutRoutersFromCoordinators();
+  store().Rewind(0);
+  Restart(coordinators_);
+  RunFor(5s);
+  ASSERT_NE(store().newest(), nullptr);
+  ASSERT_NE(store().newest()->state().fleet(), backup->state().fleet());
+  store().Rewind(0);
+  RestoreStore(backup, kRightClock);
+  if (GetParam()) Heal();
+  for (const NodeId node : coordinators_) {
+    run_.fleet().folder(node).lasts = true;
+    Restart({node});
+    RunFor(4s);
+    EXPECT_TRUE(Node(node).Serving()) << "a rolling restart would wait for it";
+  }
+  Heal();
+  RunFor(4s);
+  for (const NodeId node : coordinators_) EXPECT_EQ(Node(node).self().fleet(), backup->state().fleet());
+  EXPECT_EQ(StoredBudget(), 0.5);
+  EXPECT_NE(SetBudget(0.6), 0);
+}
+
 // That release entered no restore in the lineage, and so named nothing that it gave up.
 TEST_F(Restores, OneThatTheFourthReleaseStoredGivesUpNoChangeThatNodesHold) {
   SetBudget(0.5);

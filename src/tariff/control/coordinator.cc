@@ -331,6 +331,10 @@ void MeshCoordinator::TakeUpSaved(Time now, const SnapshotPtr& first) {
 void MeshCoordinator::TakeOffer(Time now) {
   if (!offered_ || (!snapshot() && !store_.EverReached() && now - started_at_ < kStoreFirst)) return;
   const SnapshotPtr offered = std::exchange(offered_, nullptr);
+  // A bare restore is not adopted, but says which fleet this is as any stored version does.
+  if (const SnapshotPtr restored = store_.BareRestore();
+      restored && restored->state().fleet() != offered->state().fleet())
+    return;
   if (!snapshot()) TakeUpSaved(now, offered);
   if (store_.IsFork(*offered)) {
     ShowVersion(now);

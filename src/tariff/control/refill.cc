@@ -8,6 +8,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/control/doubted_floors.h"
 #include "tariff/control/openings.h"
+#include "tariff/policy/cap_times.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/succession.h"
 
@@ -255,7 +256,9 @@ absl::StatusOr<wire::State> Refill::Restore(Time now, const wire::FleetTime& tim
       Number(highest) + kLostVersions, 1000 * std::clamp<int64_t>(request.unix_ms(), 0, kLatestUnixMs));
   wire::State present = mesh_.snapshot()->state();
   present.set_version(version - 1);
-  wire::State state = WithPolicy(present, copy.policy());
+  wire::Policy policy = copy.policy();
+  AdvancePowerCaps(time, policy);
+  wire::State state = WithPolicy(present, policy);
   *state.mutable_change() = copy.change();
   CarryLineage(copy, state);
   state.mutable_lineage()->clear_recovery();
@@ -343,9 +346,10 @@ std::optional<wire::State> Refill::TakenUp(Time now, const wire::FleetTime& time
   if (!sure && (now < store_.behind_since() + kLinkUp || !may_write)) return std::nullopt;
   const Snapshot& before = present ? *present : restored;
   const bool below = restored.version() < Highest() || restored.version() == mesh_.version();
-  wire::State state = TakeUpRestore(
-      below ? RestoredState(restored.state(), Version{Number(Highest()) + kLostVersions}) : restored.state(),
-      before.state());
+  wire::State backup =
+      below ? RestoredState(restored.state(), Version{Number(Highest()) + kLostVersions}) : restored.state();
+  AdvancePowerCaps(time, *backup.mutable_policy());
+  wire::State state = TakeUpRestore(backup, before.state());
   if (const auto listed = quorum_.members().Listed(); listed && all_new) NameMembers(*listed, state);
   if (below) {
     const wire::Change& change = restored.state().change();

@@ -10,6 +10,7 @@
 
 #include "absl/time/clock.h"
 #include "tariff/net/loop.h"
+#include "tariff/store/guard/disk_watch.h"
 #include "tariff/wire/guard.grpc.pb.h"
 
 namespace tariff::store {
@@ -84,6 +85,9 @@ class GrpcDesk final : public Desk, public wire::Guard::Service {
   grpc::Status Report(grpc::ServerContext*, const wire::GuardQuestion*, wire::GuardReport* report) override {
     if (client_) client_->RefreshAside(Now());
     const std::lock_guard lock(mutex_);
+    // Such a member can neither vote nor compare logs, so others must count it as silent.
+    disk_.Tick(Now());
+    if (disk_.Hangs(Now())) return {grpc::UNAVAILABLE, "its disk hangs"};
     *report = report_;
     report->set_unix_ms(absl::ToUnixMillis(absl::Now()));
     if (client_) report->set_client_expires_at(client_->expires_at());
@@ -120,6 +124,7 @@ class GrpcDesk final : public Desk, public wire::Guard::Service {
   // store-client.crt, whose end nothing else on a member watches. Null if it is unusable.
   TlsPtr client_;
   std::mutex mutex_;
+  DiskWatch disk_;
   wire::GuardReport report_;
   std::shared_ptr<const std::string> seed_;
   std::optional<wire::GuardOrder> order_;

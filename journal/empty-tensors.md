@@ -20,6 +20,8 @@ About 120 kinds of small graph, with random shapes, axes, attributes and operato
 | `Concat`, `ConcatFromSequence` | leave the room for a part of the wrong shape unset | the run fails |
 | `OneHot`, `TopK` | divide by zero | unsupported, but for the top 0 of nothing |
 
+By the way it showed that `Pad` leaves its result unset if it is to reflect more than a short list has. That now fails the run.
+
 The reference has faults of its own, such as a `Gather` that loses an empty result's shape. The test replaces seven of its operators.
 Of 19 PyTorch models, from both exporters, none was wrong on an empty or padded history. A plain mean and a transformer layer are unsupported, and so is the newer exporter's scaled dot-product attention.
 

@@ -149,7 +149,10 @@ class _Caller(ABC, Generic[Ranked, Counted]):
         Each of `features` has a row for each id, and all ids share `context`. `request_features` is
         RankRequest.features, and `fields` are its others, such as user_id, product and answer_items.
         """
-        request = RankRequest(value=value, features=np.ravel(request_features).tolist(), **fields)
+        try:
+            request = RankRequest(value=value, features=np.ravel(request_features).tolist(), **fields)
+        except ValueError as error:
+            raise BadRequest(str(error)) from None
         if ids is not None:
             _fill(request.candidates, ids, features or {}, context or {})
         elif features or context:

@@ -360,6 +360,21 @@ def test_a_server_that_hangs_in_a_check_delays_no_other_servers_model(shop, serv
         other.stop()
 
 
+def test_nor_does_it_keep_a_host_from_starting(shop, server, messages):
+    other = Server(messages, f"{shop.ip}:8002")
+    calls, mended = [], threading.Event()
+    other.on_call = lambda _, __, context: calls.append(context) or mended.wait()
+    other.start()
+    try:
+        shop.describe(server.scorer("first") + other.scorer("second"))
+        shop.start_with(TWO_SCORERS)
+        shop.await_ready()
+        assert calls[0].is_active(), "the host waited for the other server"
+    finally:
+        mended.set()
+        other.stop()
+
+
 def test_a_host_that_is_paused_in_a_retry_stops_no_other(shop, server):
     shop.describe(server.scorer("first"))
     host = shop.start_with(ONE_SCORER)
@@ -368,7 +383,6 @@ def test_a_host_that_is_paused_in_a_retry_stops_no_other(shop, server):
 
     def pause_at_the_retry(_request, texts, _context):
         calls.extend(text for text in texts if text == b"forbidden")
-        # The first may name no version, and is then repeated at once.
         if len(calls) == 3:
             host.send_signal(signal.SIGSTOP)
 

@@ -150,6 +150,15 @@ def test_a_transposed_history_times_its_weights_is_right(host):
     np.testing.assert_allclose(host.run(model, case.inputs), reference(model, case.inputs), rtol=1e-5)
 
 
+@pytest.mark.parametrize("opset", [11, 18])
+def test_a_list_that_is_too_short_to_reflect_fails(host, opset):
+    case = Case(np.random.default_rng(0))
+    case.opset = opset
+    model = case.model(case.add("Pad", name := case.input([3]), case.constant([2, 0]), mode="reflect"))
+    np.testing.assert_array_equal(host.run(model, case.inputs), reference(model, case.inputs))
+    assert "reflects more than a list has" in host.run(model, {name: case.values([2])})
+
+
 def test_a_reshape_that_fails_on_an_empty_tensor_says_so(host):
     case = Case(np.random.default_rng(0))
     model = case.model(case.add("Reshape", case.input([0, 4]), case.constant([0, -1, 2])))

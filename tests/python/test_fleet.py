@@ -186,6 +186,7 @@ def test_a_refusal_names_its_reason(shop):
     ({"ids": [1, -2, 3]}, "ids must be whole numbers"),
     ({"ids": np.array([1, -2, 3])}, "ids must be whole numbers"),
     ({"ids": np.ones(3)}, "float64 of shape"),
+    ({"user_id": -1}, "out of range"),
     ({"ids": None}, "need ids"),
     ({"features": {"price": np.ones((2, 3))}}, "a row for each of 3 ids"),
     ({"features": {"price": [[1], [2, 3], []]}}, "'price' is no array"),

@@ -42,7 +42,7 @@ absl::Status GiveWayTo(const fs::path& program, bool keep_subcommand) {
 absl::Status AwaitStart(Shelf& shelf) {
   const Time began = Now();
   for (int looks = 0;; ++looks) {
-    absl::Status started = shelf.Start();
+    absl::Status started = shelf.Start(std::max(began + kWaitForAll, Now() + Shelf::kLookPeriod));
     if (!absl::IsUnavailable(started)) return started;
     if (looks % kLooksALog == 0) spdlog::warn("waiting for {}", std::string(started.message()));
     if (Now() - began >= kWaitForAll && !shelf.stock()->scorers.empty()) return absl::OkStatus();
@@ -71,12 +71,12 @@ absl::Status RunModelHost(HostOptions options, const fs::path& folder, FileOpene
                                          ", which `make onnx` builds");
   };
   const auto shelf = std::make_shared<Shelf>(folder, open);
-  if (absl::Status started = AwaitStart(*shelf); !started.ok()) return started;
-
   std::map<std::string, asio::thread_pool> servers;
   shelf->set_runner([&](const std::string& server, const std::function<void()>& look) {
     asio::post(servers.try_emplace(server, 1).first->second, look);
   });
+  if (absl::Status started = AwaitStart(*shelf); !started.ok()) return started;
+
   absl::Notification stopping;
   std::thread follower([&] {
     const absl::Duration step = absl::FromChrono(Shelf::kLookPeriod) / kAlarmsALook;

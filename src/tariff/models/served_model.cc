@@ -177,8 +177,10 @@ absl::StatusOr<inference::Metadata> AskMetadata(const Server& server, const std:
   if (!readiness.ok()) return readiness.status();
   if (!readiness->ready()) return absl::UnavailableError("the server says that the model is not ready");
   auto metadata = Ask<inference::Metadata>(server, "ModelMetadata", name, timeout);
-  // They may hold maps, whose order changes.
-  if (metadata.ok()) metadata->DiscardUnknownFields();
+  if (!metadata.ok()) return metadata;
+  // They may hold maps, whose order changes. So may that of the versions.
+  metadata->DiscardUnknownFields();
+  std::sort(metadata->mutable_versions()->begin(), metadata->mutable_versions()->end());
   return metadata;
 }
 

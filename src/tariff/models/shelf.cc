@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <thread>
 #include <tuple>
 #include <utility>
 
@@ -16,6 +17,7 @@ namespace {
 constexpr size_t kMostManifestBytes = 1 << 20;
 // A file is seen and then loaded, and once more if it turns out to have external data.
 constexpr int kLooksToLoad = 4;
+constexpr Duration kStartStep = FromMillis(5);
 // A server may give a misfit's codes for a passing fault.
 constexpr int kTriesOfAMisfit = 5;
 constexpr int kMostLooksARetry = 10;
@@ -84,19 +86,31 @@ absl::StatusOr<std::string> Shelf::ReadManifest() const {
   return ReadFile(folder_ / kManifestName, kMostManifestBytes);
 }
 
-absl::Status Shelf::Start() {
+absl::Status Shelf::Start(Time until) {
   const absl::StatusOr<std::string> text = ReadManifest();
   if (!text.ok()) return text.status();
   if (absl::Status adopted = Adopt(*text); !adopted.ok()) return adopted;
   seen_ = parsed_ = *text;
+  for (const auto& entry : slots_) {
+    if (entry.second->busy) continue;
+    TakeUpSpec(*entry.second);
+    LookAt(entry.second, [this, name = entry.first](Slot& slot) {
+      slot.at_start = absl::OkStatus();
+      slot.loads.retry_at = 0;
+      for (int looks = 0; looks < kLooksToLoad && slot.at_start.ok() && !slot.Serves(); ++looks)
+        slot.at_start = Update(name, slot);
+    });
+  }
+  const auto is_busy = [](const auto& entry) { return entry.second->busy.load(); };
+  while (std::ranges::any_of(slots_, is_busy) && Now() < until) std::this_thread::sleep_for(kStartStep);
   absl::Status missing;
   for (const auto& [name, held] : slots_) {
-    Slot& slot = *held;
-    TakeUpSpec(slot);
-    absl::Status fault;
-    slot.loads.retry_at = 0;
-    for (int looks = 0; looks < kLooksToLoad && fault.ok() && !slot.Serves(); ++looks)
-      fault = Update(name, slot);
+    const Slot& slot = *held;
+    if (slot.busy) {
+      missing.Update(absl::UnavailableError(Subject(name, slot.wanted) + ": its checks have not ended"));
+      continue;
+    }
+    const absl::Status& fault = slot.at_start;
     if (slot.Serves()) continue;
     const std::string cause =
         absl::StrCat(Subject(name, slot.spec), ": ", fault.ok() ? "it is changing" : fault.message());

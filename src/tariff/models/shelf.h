@@ -60,8 +60,8 @@ class Shelf {
   void set_runner(Runner runner) { runner_ = std::move(runner); }
 
   // These three block, and come one at a time. The first fails unless every model is served. It gives
-  // Unavailable if all that is missing may yet come by itself.
-  absl::Status Start();
+  // Unavailable if all that is missing may yet come by itself, as from a look that goes on after `until`.
+  absl::Status Start(Time until = kNever);
   // Takes up what has stayed the same since its last call, which ended a period ago.
   void Refresh();
   // Far more often: looks only at the servers whose runs have gone wrong.
@@ -103,6 +103,7 @@ class Shelf {
     // Of the stamp that was seen.
     Backoff loads;
     std::string complaint;
+    absl::Status at_start;
 
     // Not while the newest rests, or the requests that fit only that would be malformed.
     bool Serves() const;

@@ -122,6 +122,22 @@ void GuardInputs(Node& node, const Scope& scope, NodeWriter& writer) {
   }
 }
 
+// Pad leaves its result unset if it is to reflect as many entries as an axis has, or more.
+void GuardReflection(Node& pad, NodeWriter& writer) {
+  const Attribute* mode = FindAttribute(pad, "mode");
+  if (pad.op_type() != "Pad" || mode == nullptr || mode->text() != "reflect") return;
+  const Attribute* stated = FindAttribute(pad, "pads");
+  const std::string pads = stated != nullptr
+                               ? writer.List(std::vector(stated->ints().begin(), stated->ints().end()))
+                               : pad.inputs(1);
+  std::string sizes = writer.Add("Shape", {pad.inputs(0)});
+  if (pad.inputs_size() > 3 && !pad.inputs(3).empty()) sizes = writer.Add("Gather", {sizes, pad.inputs(3)});
+  const std::string fits = writer.Add("Or", {writer.Add("Less", {pads, writer.Join({sizes, sizes})}),
+                                             writer.Add("Not", {writer.ToBool(pads)})});
+  const std::string misfits = writer.Add("NonZero", {writer.Add("Not", {fits})});
+  pad.set_inputs(0, writer.Unless(writer.IsFull(misfits), pad.inputs(0)));
+}
+
 // Concat takes an empty part of any shape, and leaves the room for it unset.
 std::string HasGaps(const Node& concat, NodeWriter& writer) {
   std::string unset = writer.Add("Size", {concat.outputs(0)});
@@ -178,6 +194,8 @@ class Guards {
         if (WriteInItsPlace(node, scope, writer)) continue;
         GuardInputs(node, scope, writer);
       }
+      NodeWriter reflection(graph, operator_set_, "the model's Pad reflects more than a list has", count_);
+      GuardReflection(node, reflection);
       WriteChecked(std::move(node), scope, graph, writer);
     }
   }

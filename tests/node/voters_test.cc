@@ -279,8 +279,9 @@ class Fleet {
     process.standing.OnNews(process.registry, after);
     process.registry = after;
     // That takes no room on the disk.
-    if (process.standing.mark() == Mark::kOld) node.disk.mark = Mark::kOld;
-    process.verdict.answers_operators &= process.standing.mark() != Mark::kOld;
+    if (process.standing.mark() == Mark::kBehind && node.disk.mark != Mark::kCopy)
+      node.disk.mark = Mark::kBehind;
+    process.verdict.answers_operators &= !IsOld(process.standing.mark());
   }
 
   static store::Report ReportOf(const Node& node) {
@@ -370,7 +371,7 @@ void CutPower(Fleet& fleet) {
 void GoBack(Node& node, size_t copy, bool is_snapshot) {
   node.process.reset();
   node.disk = node.copies.at(copy);
-  if (!is_snapshot) node.disk.mark = Mark::kOld;
+  if (!is_snapshot) node.disk.mark = Mark::kCopy;
 }
 
 // Returns how many changes were acknowledged.
@@ -407,7 +408,7 @@ int RunAtRandom(Fleet& fleet, std::mt19937& random, bool harms_disks) {
                                                                  /*is_snapshot=*/false);
                                                       },
                                                       // A damaged mark.
-                                                      [&] { node.disk.mark = Mark::kOld; }};
+                                                      [&] { node.disk.mark = Mark::kCopy; }};
     harms[random() % harms.size()]();
   }
   return changes;
@@ -484,6 +485,19 @@ TEST(Voters, TwoSnapshotsThatHearOfARevocationDoNotRecoverByThemselves) {
   }
   EXPECT_FALSE(fleet.Settle());
   EXPECT_THAT(fleet.Waits(), HasSubstr(kRecoverCommand));
+}
+
+TEST(Voters, ACopyIsNoGroundForGoingOnWithoutARevokedVoter) {
+  Fleet fleet = Grown();
+  std::vector<Node>& nodes = fleet.nodes();
+  nodes[1].copies = {nodes[1].disk};
+  fleet.Remove(nodes[0], nodes[2]);
+  nodes[0].process.reset();
+  ASSERT_TRUE(fleet.Change(nodes[1]));
+  GoBack(nodes[1], 0, /*is_snapshot=*/false);
+  EXPECT_FALSE(Heal(fleet));
+  fleet.Recover();
+  EXPECT_TRUE(fleet.Settle());
 }
 
 TEST(Voters, TheOnlyVoterRestartsBesideADeadServerOnceItHearsAHost) {

@@ -55,14 +55,18 @@ std::optional<Mark> ReadMark(const fs::path& folder) {
     const absl::StatusOr<std::string> stated = ReadFile(folder / name);
     if (absl::IsNotFound(stated.status())) continue;
     const absl::StatusOr<std::string> birth = stated.ok() ? BirthOf(folder / name) : stated;
-    if (!birth.ok() || (*stated != *birth && *stated != *birth + kBlankLine)) return Mark::kOld;
-    mark = *stated == *birth ? Mark::kCurrent : Mark::kBlank;
+    if (birth.ok() && stated->empty()) {
+      mark = Mark::kBehind;
+      continue;
+    }
+    if (!birth.ok() || (*stated != *birth && *stated != *birth + kBlankLine)) return Mark::kCopy;
+    if (mark != Mark::kBehind) mark = *stated == *birth ? Mark::kCurrent : Mark::kBlank;
   }
   return mark;
 }
 
 absl::Status WriteMark(const fs::path& folder, Mark mark, bool sole_voter) {
-  if (mark == Mark::kOld) return Spoil(folder);
+  if (IsOld(mark)) return mark == Mark::kBehind ? Spoil(folder) : absl::OkStatus();
   const fs::path file = folder / kMarkFiles.at(sole_voter ? 0 : 1);
   const fs::path draft = file.string() + ".part";
   const absl::Status made = WriteFile(draft, "");

@@ -10,7 +10,7 @@
 // a snapshot of the disk. The file is `sole-voter` on the only voter, and otherwise `mark`.
 namespace tariff::server {
 
-// One that cannot be read counts as old.
+// One that cannot be read counts as a copy.
 std::optional<Mark> ReadMark(const std::filesystem::path& folder);
 // Any but an old one is a new file each time, so that an earlier copy is false even if it is written over
 // this one. An old one needs no room on the disk.

@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_replace.h"
@@ -183,7 +184,7 @@ class Server {
       if (roles_) UseStore(registry);
       use_store_at_ = Now() + kStorePeriod;
     }
-    Publish(registry);
+    Publish(registry, verdict);
     follow_.Set(Now() + kFollowPeriod);
   }
 
@@ -211,15 +212,20 @@ class Server {
     registrar_.FillVotes(fit);
   }
 
+  std::string StoresWait(const Registry& registry, const Standing::Verdict& verdict) const {
+    if (const std::vector<Machine> unseated = Unseated(registry); !unseated.empty()) {
+      return absl::StrCat("the store waits for ", join::Describe(unseated),
+                          ", which got a vote but may never have used it. Start each, or run ",
+                          kRecoverCommand, " on a server, which revokes them");
+    }
+    const std::string note = roles_ && !verdict.may_recover ? roles_->store_report().note() : "";
+    return absl::StrContains(note, "tariff store recover") ? "the store waits: " + note : "";
+  }
+
   // Tells the other servers and the log how this one stands.
-  void Publish(const Registry& registry) {
-    const std::vector<Machine> unseated = Unseated(registry);
-    standing_.SetState(
-        roles_ && roles_->ready() && store::CheckRoom(0, folder_.path()).ok(),
-        unseated.empty() ? ""
-                         : absl::StrCat("the store waits for ", join::Describe(unseated),
-                                        ", which got a vote but may never have used it. Start each, or run ",
-                                        kRecoverCommand, " on a server, which revokes them"));
+  void Publish(const Registry& registry, const Standing::Verdict& verdict) {
+    standing_.SetState(roles_ && roles_->ready() && store::CheckRoom(0, folder_.path()).ok(),
+                       StoresWait(registry, verdict));
     const std::string wait = standing_.report().wait();
     if (std::exchange(logged_wait_, wait) != wait && !wait.empty()) spdlog::warn("{}", wait);
   }

@@ -29,21 +29,21 @@ void Standing::OnNews(const Registry& before, const Registry& after) {
   const bool expects_news = confirmed_ && join::Voters(before).size() > 1;
   if (expects_news || mark_ != Mark::kCurrent || join::VoterHistory(before) == join::VoterHistory(after))
     return;
-  mark_ = Mark::kOld;
+  mark_ = Mark::kBehind;
   vouched_for_ = false;
   confirmed_ = false;
   ++setbacks_;
 }
 
 void Standing::OnQuorum(const Registry& registry) {
-  if (mark_ == Mark::kOld && !vouched_for_) return;
+  if (IsOld(mark_) && !vouched_for_) return;
   mark_ = Mark::kCurrent;
   vouched_for_ = false;
   confirmed_ = confirmed_ || join::Voters(registry).size() >= kVoters;
 }
 
 void Standing::Overrule() {
-  if (mark_ == Mark::kOld) mark_ = Mark::kCurrent;
+  if (IsOld(mark_)) mark_ = Mark::kCurrent;
   confirmed_ = true;
 }
 
@@ -68,7 +68,7 @@ bool Standing::FindsWitness(const Registry& registry) const {
 bool Standing::InDoubt(const Machine& voter, const Registry& registry) const {
   const auto found = heard_.find(voter.address());
   const bool old =
-      voter.address() == address_ ? mark_ == Mark::kOld : found != heard_.end() && found->second.old_folder();
+      voter.address() == address_ ? IsOld(mark_) : found != heard_.end() && found->second.old_folder();
   return old || std::ranges::any_of(registry.machines(), [&](const Machine& machine) {
            return machine.address() == voter.address() && join::IsProvisional(machine) &&
                   !machine.accepts_loss();
@@ -80,7 +80,7 @@ bool Standing::MayRun(const Registry& registry) {
   if (own == nullptr || !own->votes()) return true;
   const std::vector<Machine> voters = join::Voters(registry);
   const bool unaccepted = join::IsProvisional(*own) && !own->accepts_loss();
-  if (mark_ != Mark::kOld && !unaccepted) return voters.size() >= kVoters || confirmed_ || listened_;
+  if (!IsOld(mark_) && !unaccepted) return voters.size() >= kVoters || confirmed_ || listened_;
   const auto doubted =
       std::ranges::count_if(voters, [&](const Machine& one) { return InDoubt(one, registry); });
   const auto holds_data = [&](const Machine& voter) {
@@ -91,6 +91,17 @@ bool Standing::MayRun(const Registry& registry) {
   const bool may_begin = std::ranges::any_of(voters, holds_data) && (listened_ || Unheard(voters).empty());
   vouched_for_ = 2 * doubted <= std::ssize(voters) && (vouched_for_ || may_begin);
   return vouched_for_;
+}
+
+// Until it hears of its revocation, a voter can acknowledge a change with either of the others. So both
+// count.
+bool Standing::MayRecover(const Registry& registry) const {
+  const auto has_its_log = [&](const Machine& voter) {
+    if (voter.address() == address_) return !report().blank();
+    const auto found = heard_.find(voter.address());
+    return found != heard_.end() && !found->second.blank();
+  };
+  return (confirmed_ || vouched_for_) && std::ranges::all_of(join::Voters(registry), has_its_log);
 }
 
 std::string Standing::WhyInDoubt(const Registry& registry) const {
@@ -116,13 +127,13 @@ std::string Standing::WhyUnconfirmed(const Registry& registry) const {
 Standing::Verdict Standing::Judge(const Registry& registry) {
   const Machine* own = join::FindById(registry, id_);
   const bool votes = own != nullptr && own->votes();
-  if (mark_ == Mark::kOld && !votes && HearsConfirmedServer()) mark_ = Mark::kBlank;
-  confirmed_ = confirmed_ || (mark_ != Mark::kOld && FindsWitness(registry));
+  if (IsOld(mark_) && !votes && HearsConfirmedServer()) mark_ = Mark::kBlank;
+  confirmed_ = confirmed_ || (!IsOld(mark_) && FindsWitness(registry));
   Verdict verdict;
   verdict.runs_roles = MayRun(registry);
   const bool is_sure = confirmed_ || join::Voters(registry).size() >= kVoters;
-  verdict.answers_operators = verdict.runs_roles && is_sure && mark_ != Mark::kOld;
-  verdict.may_recover = verdict.runs_roles && (confirmed_ || vouched_for_);
+  verdict.answers_operators = verdict.runs_roles && is_sure && !IsOld(mark_);
+  verdict.may_recover = verdict.runs_roles && MayRecover(registry);
   verdict.setbacks = setbacks_;
   if (listened_ && votes && !verdict.answers_operators && !vouched_for_) {
     verdict.wait = absl::StrCat(join::Describe(*own), " ",
@@ -134,8 +145,8 @@ Standing::Verdict Standing::Judge(const Registry& registry) {
 
 Report Standing::report() const {
   Report report;
-  report.set_old_folder(mark_ == Mark::kOld);
-  report.set_blank(mark_ == Mark::kBlank);
+  report.set_old_folder(IsOld(mark_));
+  report.set_blank(mark_ == Mark::kBlank || mark_ == Mark::kCopy);
   report.set_unconfirmed(!confirmed_);
   report.set_wait(wait_);
   return report;

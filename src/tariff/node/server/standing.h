@@ -17,9 +17,12 @@ enum class Mark {
   // Its store member has yet to vote.
   kBlank,
   kCurrent,
-  // The folder is a copy, or has missed a change of voters.
-  kOld,
+  // It has missed a change of voters. It may be a snapshot, or only have been down.
+  kBehind,
+  kCopy,
 };
+
+inline bool IsOld(Mark mark) { return mark == Mark::kBehind || mark == Mark::kCopy; }
 
 // Whether a server may act on what its folder holds. It does no I/O.
 //
@@ -74,6 +77,7 @@ class Standing {
   bool FindsWitness(const join::Registry& registry) const;
   std::vector<join::Machine> Unheard(std::vector<join::Machine> servers) const;
   bool InDoubt(const join::Machine& voter, const join::Registry& registry) const;
+  bool MayRecover(const join::Registry& registry) const;
   bool MayRun(const join::Registry& registry);
   std::string WhyInDoubt(const join::Registry& registry) const;
   std::string WhyUnconfirmed(const join::Registry& registry) const;

@@ -18,7 +18,8 @@ Mark MarkAtStart(const join::MachineFolder& folder) {
   std::error_code ignored;
   if (!mark)
     return exists(folder.path() / "store", ignored) || IsSoleVoter(folder) ? Mark::kCurrent : Mark::kBlank;
-  return join::VoterHistory(registry).size() == 1 && !registry.growth_proof().empty() ? Mark::kOld : *mark;
+  const bool shown_old = join::VoterHistory(registry).size() == 1 && !registry.growth_proof().empty();
+  return shown_old && !IsOld(*mark) ? Mark::kBehind : *mark;
 }
 
 }  // namespace
@@ -33,7 +34,7 @@ StandingKeeper::StandingKeeper(join::MachineFolder& folder)
 
 absl::Status StandingKeeper::Conclude() {
   const join::Registry registry = folder_.registry();
-  if (saved_ && saved_->first == Mark::kOld && IsSoleVoter(folder_) && !ReadMark(folder_.path()))
+  if (saved_ && IsOld(saved_->first) && IsSoleVoter(folder_) && !ReadMark(folder_.path()))
     standing_.Overrule();
   const Standing::Verdict verdict = standing_.Judge(registry);
   {

@@ -17,7 +17,7 @@ Take a power cut after which one of three folders is empty. Either nothing else 
 | A complete store vouches for an empty folder alone, as for an old one. | Lost. It is as sound in the model, but a store that goes back with its memory would then lose a change beside empty folders too. |
 | **An unknown folder counts only beside a complete store, or beside enough members that have caught up to meet every majority.** | Won. |
 
-Folders are empty by rights at version 1, and beside a version of a release that kept none. A member that is only joining has cast no vote, so growth is as it was.
+Folders are empty by rights at version 1, and all may be beside a version of an earlier release, since some kept none. A member that is only joining has cast no vote, so growth is as it was.
 
 The operator's word had to reach each coordinator without the store's mark, which plain etcd never has. A coordinator now votes once it takes a restore that its own first read lacked, since that was ordered after its folder was lost.
 

@@ -6,7 +6,6 @@
 
 #include "control/small_fleet.h"
 #include "failures/known.h"
-#include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/lineage.h"
 #include "tariff/policy/succession.h"
 
@@ -281,9 +280,9 @@ TEST_P(KnownBugOfNewNames, OldCoordinatorsThatRunOnTakeARebootedHostBack) {
   Restart(in_the_east(Kind::kCoordinator));
   RunFor(10s);
   const NodeId host = in_the_east(Kind::kHost).front();
-  const auto version = [&] { return dynamic_cast<const MeshRole&>(*run_.fleet().role(host)).version(); };
-  const Version restored = version();
-  ASSERT_GT(restored, store().newest()->version());
+  const auto versions = [&] { return Metric(Kind::kHost, "tariff_version"); };
+  const double restored = versions();
+  ASSERT_GT(restored, 3 * 0x1p40);
 
   for (const NodeId node : in_the_east(Kind::kCoordinator)) engine().Kill(node);
   for (const NodeId node : in_the_east(Kind::kHost)) {
@@ -293,7 +292,7 @@ TEST_P(KnownBugOfNewNames, OldCoordinatorsThatRunOnTakeARebootedHostBack) {
   for (const Kind kind : {Kind::kGateway, Kind::kMatcher, Kind::kHost}) Restart(in_the_east(kind));
   Heal();
   RunFor(15s);
-  KNOWN_TO_FAIL(EXPECT_TRUE(!run_.fleet().role(host)->Serving() || version() >= restored));
+  KNOWN_TO_FAIL(EXPECT_TRUE(!run_.fleet().role(host)->Serving() || versions() >= restored));
 }
 
 }  // namespace

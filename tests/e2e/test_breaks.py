@@ -1,9 +1,12 @@
 """Operators' commands where the store's history, the first policy or the output is not what it was."""
 
+import os
 import shutil
 import subprocess
+import tomllib
 from contextlib import closing
 from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -184,7 +187,8 @@ def test_a_rollback_after_a_restore_undoes_the_last_change(control):
     assert "fleet_budget = 0.8" in control.tariff("policy", "show")
 
 
-def test_a_rollback_after_a_refill_does_not_go_back_to_the_old_disk(control):
+def refill_an_old_disk(control, meanwhile=lambda: None):
+    """Returns the version of a cut, the first of two changes that the disk lacks."""
     control.stop("store")
     shutil.copytree(control.folder / "store", control.folder / "old", ignore=shutil.ignore_patterns("*.sock"))
     control.start_store()
@@ -192,10 +196,29 @@ def test_a_rollback_after_a_refill_does_not_go_back_to_the_old_disk(control):
     lost = control.history()[0]["version"]
     control.tariff("price", "set", 0.02)
     control.stop("store")
+    meanwhile()
     shutil.rmtree(control.folder / "store")
     (control.folder / "old").rename(control.folder / "store")
     control.start_store()
     assert "fleet_budget = 0.5" in control.tariff("policy", "show", "--timeout", 60)
+    return lost
+
+
+def test_a_rollback_after_a_refill_undoes_the_last_change(control):
+    lost = refill_an_old_disk(control)
+    wait_for(lambda: len(control.history()) == 4, "the history")
+    control.tariff("policy", "rollback")
+    now, then = (tomllib.loads(control.tariff("policy", "show", *version)) for version in ([], [lost]))
+    assert now == then
+
+
+def test_a_rollback_after_a_refill_does_not_go_back_to_the_old_disk(control):
+    def lose_the_copy_of_the_history():
+        state = Path(os.environ["XDG_STATE_HOME"])
+        wait_for(lambda: len(list(state.glob("*/*.archive/*history*"))) == 3, "the coordinator's copy")
+        shutil.rmtree(next(state.glob("*/*.archive")))
+
+    lost = refill_an_old_disk(control, lose_the_copy_of_the_history)
     for words in (["rollback"], ["rollback", lost], ["show", lost]):
         result = control.run("policy", *words)
         assert (result.returncode, "refilled" in result.stderr) == (2, True), result.stderr

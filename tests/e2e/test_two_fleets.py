@@ -62,9 +62,11 @@ def test_a_wiped_store_is_refilled_by_its_coordinator_and_the_history_says_so(tm
         fleet.start_store("--new")
         fleet.start_coordinator("--policy", POLICY)
         fleet.tariff("budget", 0.4)
+        before = fleet.history()
         fleet.stop("store")
         shutil.rmtree(tmp_path / "store")
         fleet.start_store("--new")
         fleet.await_log("store", "ready\n")
         assert "fleet_budget = 0.4" in fleet.tariff("policy", "show")
-        assert [change["summary"].split()[0] for change in fleet.history()] == ["refilled"]
+        wait_for(lambda: fleet.history()[1:] == before, "the history")
+        assert fleet.history()[0]["summary"].split()[0] == "refilled"

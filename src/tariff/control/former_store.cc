@@ -13,7 +13,9 @@ constexpr Duration kAskAgain = std::chrono::seconds(1);
 bool FormerStore::Leave(Time now, const wire::State& last, Version next) {
   const std::vector<std::string> present = store_.members();
   std::vector<std::string> former(last.store_members().begin(), last.store_members().end());
-  std::erase_if(former, [&](const std::string& member) { return std::ranges::count(present, member) > 0; });
+  std::erase_if(former, [&](const std::string& member) {
+    return member.empty() || std::ranges::count(present, member) > 0;
+  });
   const VersionId id{Version{last.version()}, last.mark()};
   // Members that are not a majority cannot go on as a store.
   if (2 * std::ssize(former) <= last.store_members_size() || left_ == id) return true;

@@ -54,7 +54,10 @@ bool Quorum::HearsMajority(Time now) const {
 
 bool Quorum::CanRelease(Time now) const {
   const auto votes = [&](const wire::Beat& word) {
-    return word.has_saved_version() && !(mesh_.snapshot() && IsUnopened(word));
+    if (!word.has_saved_version() || !mesh_.snapshot()) return word.has_saved_version();
+    // A store that may have gone back would take a write beside the change that this colleague holds.
+    return !IsUnopened(word) &&
+           (store_word_ == StoreWord::kComplete || Replaces(mesh_.snapshot()->state(), word.tip()));
   };
   return Count(Words(now), Votes(), votes) >= members_.Majority();
 }
@@ -68,7 +71,7 @@ bool Quorum::CanRestore(Time now) const {
 
 bool Quorum::HasAllThatMembersHold(Time now, Time since) const {
   const Members::Beats words = Words(now);
-  return mesh_.snapshot() && (trusted() || !store_is_former_) &&
+  return mesh_.snapshot() && (trusted() || store_word_ != StoreWord::kFormer) &&
          HoldsNewest(now, since, mesh_.version(), *mesh_.snapshot()) == Assent::kAll &&
          members_.HoldsOfAllListed([&](const std::string& member) { return words.contains(member); });
 }
@@ -137,7 +140,8 @@ std::string Quorum::Shortfall(Time now) const {
     if (!names.empty()) absl::StrAppend(&text, "; ", before, absl::StrJoin(names, ", "), after);
   };
   if (!members_.Has(name())) tell("", {name()}, " is not one of them");
-  if (store_is_former_ && !trusted()) text += "; the fleet has moved to another store (check --store)";
+  if (store_word_ == StoreWord::kFormer && !trusted())
+    text += "; the fleet has moved to another store (check --store)";
   tell(name() + " does not hear ", silent, " (check --peers, and start a lost one again under its name)");
   tell("", doubting, " restarted, and must hear the others, since the store may have gone back too");
   tell("the folder of ", empty, " was empty, and may have held a change");
@@ -216,7 +220,7 @@ void Quorum::SetFolder(Folder folder) {
 
 void Quorum::OnStoreRead(Time now, StoreWord word) {
   store_was_complete_ = store_was_complete_ || word == StoreWord::kComplete;
-  store_is_former_ = word == StoreWord::kFormer;
+  store_word_ = word;
   if (trusted()) return;
   TrustIfSure();
   if (trusted() && mesh_.snapshot()) Announce(now);
@@ -282,7 +286,7 @@ void Quorum::TrustIfSure() {
 
 bool Quorum::HasHeardAll() const {
   const auto is_heard = [&](const std::string& member) { return heard_.Has(member); };
-  if (store_is_former_ || !members_.HoldsOfAllListed(is_heard)) return false;
+  if (store_word_ == StoreWord::kFormer || !members_.HoldsOfAllListed(is_heard)) return false;
   return !mesh_.snapshot() || store_was_complete_ ||
          WithOwn(heard_).ShowEveryVote(members_, *mesh_.snapshot());
 }

@@ -189,9 +189,9 @@ class Quorum {
   Folder folder_ = Folder::kTrusted;
   // Until that is trusted: the colleagues that have stated a version which the coordinator's covers.
   Showings heard_;
-  // Some read has found the store complete, and the last one a former store.
+  // By any read, and by the last one.
   bool store_was_complete_ = false;
-  bool store_is_former_ = false;
+  StoreWord store_word_ = StoreWord::kComplete;
 
   SnapshotPtr released_;
   Time released_at_ = kNever;

@@ -21,11 +21,11 @@ bool Showings::ShowEveryVote(const Members& members, const Snapshot& version) co
   };
   // Every majority has one of those that have caught up.
   if (count(Shown::kCaughtUp) + members.Majority() > members.size()) return true;
-  // Folders are empty by rights as a fleet begins, and beside a version of a release that kept none.
-  const bool has_begun =
-      version.version() > Version{1} || (count(Shown::kFolder) > 0 && count(Shown::kCaughtUp) == 0);
-  const bool had_folders = has_begun && !version.state().coordinators().empty();
-  return count(Shown::kDamaged) == 0 && (count(Shown::kEmpty) == 0 || !had_folders);
+  if (count(Shown::kDamaged) > 0) return false;
+  // Folders are empty by rights as a fleet begins. Earlier releases name no store, and some kept no folder.
+  const bool none_has_a_folder = count(Shown::kFolder) + count(Shown::kCaughtUp) == 0;
+  if (version.version() == Version{1} && (none_has_a_folder || count(Shown::kCaughtUp) > 0)) return true;
+  return count(Shown::kEmpty) == 0 || (none_has_a_folder && version.state().store_members().empty());
 }
 
 std::string CommandToKeep(const wire::State& version) {

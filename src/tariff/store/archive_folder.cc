@@ -1,5 +1,7 @@
 #include "tariff/store/archive_folder.h"
 
+#include <sys/stat.h>
+
 #include <utility>
 
 #include "absl/strings/str_replace.h"
@@ -62,7 +64,7 @@ bool ArchiveFolder::Put(const std::string& key, const std::string& value) {
   std::error_code error;
   if (fs::space(folder_.parent_path(), error).available < kLeastFree || !MakeRoom(key, value.size()))
     return false;
-  fs::create_directory(folder_, error);
+  mkdir(folder_.c_str(), S_IRWXU);
   sizes_[key] = value.size();
   if (WriteFile(FileOf(key), value).ok()) return true;
   Erase(key);

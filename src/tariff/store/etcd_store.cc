@@ -72,8 +72,10 @@ class EtcdStore final : public MeteredStore {
     });
   }
 
+  // An etcd without guards needs no tombstone. Its one empty address tells its versions from earlier
+  // releases'.
   std::vector<std::string> members() const override {
-    return pool_.guarded() ? members_ : std::vector<std::string>();
+    return pool_.guarded() ? members_ : std::vector<std::string>{""};
   }
 
   void MarkFormer(const std::vector<std::string>& members, uint64_t fleet, Version moved_at,

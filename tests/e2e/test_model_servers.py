@@ -270,15 +270,29 @@ def test_an_answer_has_one_models_scores_though_its_server_reloads_in_place(shop
     promise(len(set(answer.scores)) < 2, "it mixes two models")
 
 
-def test_a_server_that_fails_at_random_makes_no_request_malformed(shop, server):
+def start_with_lapses(shop, server, *lapses):
+    """Whether each call for REQUEST fails, in turn."""
     shop.describe(server.scorer("first", 'version = "3"\nbatch_items = 100'))
     shop.start_with(ONE_SCORER)
     shop.await_ready()
-    # The first request passes at its second try, and the next at its sixth.
-    fails = iter([True, False] + [True] * 5)
+    fails = iter(lapses)
     server.on_call = lambda _, texts, context: (
         b"abcd" in texts and next(fails, False) and context.abort(grpc.StatusCode.INTERNAL, "a lapse"))
+
+
+def test_a_server_that_fails_at_random_makes_no_request_malformed(shop, server):
+    start_with_lapses(shop, server, True, False, *[True] * 5)
     assert [shop.scores(**REQUEST) for _ in range(2)] == [SCORES] * 2
+
+
+@known_bug("a server that has shown no lapse gives the same errors for a bad value")
+def test_a_servers_first_random_faults_make_no_request_malformed(shop, server):
+    start_with_lapses(shop, server, *[True] * 4)
+    try:
+        shop.call(**REQUEST)
+    except grpc.RpcError as error:
+        promise(error.code() != grpc.StatusCode.INVALID_ARGUMENT, "a sound request is malformed")
+        raise
 
 
 def test_without_second_calls_a_server_gets_each_request_once(shop, server):

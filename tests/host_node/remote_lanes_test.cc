@@ -1,6 +1,7 @@
 #include "tariff/node/host/remote_lanes.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <memory>
@@ -479,6 +480,21 @@ TEST_F(RemoteLanesTest, NorFromOneThatHasTakenOverTheAddressAndStatesNone) {
   EXPECT_TRUE(ScoreNextPiece(1).failed);
   EXPECT_EQ(Score({2})[0].scored, 1);
   EXPECT_EQ(ScoreNextPiece(1).scored, 1);
+}
+
+using KnownBugOfRankers = RemoteLanesTest;
+
+TEST_F(KnownBugOfRankers, NewWeightsUnderOneSocketAndNoIdentityAreMixedWithTheOld) {
+  Connect([weight = 0.F](GrpcCall& call, std::string_view /*message*/) mutable {
+    v1::ScoreResponse response;
+    response.add_ids(7);
+    response.add_scores(++weight);
+    call.Write(response);
+    call.Finish();
+  });
+  EXPECT_EQ(Score({1})[0].scored, 1);
+  const int joined = ScoreNextPiece().scored;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(joined, 0), "joined");
 }
 
 TEST_F(RemoteLanesTest, ANewConnectionToTheSameRankerCostsARequestNothing) {

@@ -3,7 +3,6 @@
 
 #include "tariff/client/caller.h"
 #include "tariff/client/request_size.h"
-#include "tariff/frame/extra_field.h"
 
 namespace tariff {
 namespace {
@@ -28,7 +27,7 @@ class GatewayChoice : public testing::Test, public Network {
     pong.mutable_pulse()->set_shed_share(shed_share_);
     pong.mutable_pulse()->set_serving(serving);
     pong.mutable_pulse()->set_deadline_us(180'000);
-    frame::EnvelopeRoom::Add(*pong.mutable_pulse(), envelope_room);
+    pong.mutable_pulse()->set_envelope_room(envelope_room);
     caller_->OnMessage(now_, LinkId{link}, std::move(message));
   }
   // The links that it went to, if it is sent four times.

@@ -6,7 +6,6 @@
 #include <map>
 #include <set>
 
-#include "tariff/learn/stratum.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/policy/succession.h"
 
@@ -177,10 +176,10 @@ TEST(Estimator, AReceiptTellsApartRequestsThatWereKeptFromDifferentDepths) {
     work.bid.study.Edit().set_partial(partial);
     frame::Answer answer;
     answer.depth = "200_none";
-    frame::ExcludedDepths::Add(*answer.tail.Edit().mutable_measured(), excluded);
+    answer.tail.Edit().mutable_measured()->set_excluded_depths(excluded);
     estimator.OnAnswer(work, answer);
     EXPECT_FALSE(answer.tail->has_measured());
-    return Stratum::Get(ReadReceipt(answer.tail->receipt()).value());
+    return ReadReceipt(answer.tail->receipt()).value().stratum();
   };
   EXPECT_EQ(stratum(0), 0);
   EXPECT_EQ(stratum(2, FromMillis(20)), stratum(2, FromMillis(21)));

@@ -6,7 +6,6 @@
 
 #include "fennel/emulated_host.h"
 #include "tariff/economy/estimate.h"
-#include "tariff/frame/extra_field.h"
 #include "tariff/frame/kept.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/file/policy_file.h"
@@ -123,7 +122,7 @@ TEST_F(LoneHostOfTwoDepths, NamesTheDepthsThatItsRankerExcludedIfAReceiptIsWante
       work.request.receipt = receipt;
     });
     RunFor(FromMillis(180));
-    return frame::ExcludedDepths::Get(replies_.back().outcome.answer.value().tail->measured());
+    return replies_.back().outcome.answer.value().tail->measured().excluded_depths();
   };
   EXPECT_EQ(excluded("bare", true), 2);
   EXPECT_EQ(excluded("bare", false), 0);

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "learn/three_depths.h"
-#include "tariff/learn/stratum.h"
 
 namespace tariff {
 namespace {
@@ -27,7 +26,7 @@ class Strata : public testing::TestWithParam<int> {
         const float lost = 0.15F * static_cast<float>(static_cast<int>(sample.depth()) - depth);
         sample.set_quality(sample.quality() - lost + 0.6F);
         sample.set_depth(depth);
-        Stratum::Add(sample, barred_stratum_);
+        sample.set_stratum(barred_stratum_);
       }
       fleet_.Report(samples);
       fleet_.Learn();

@@ -9,7 +9,6 @@
 #include "tariff/client/own_refusals.h"
 #include "tariff/client/request_size.h"
 #include "tariff/client/thread_links.h"
-#include "tariff/frame/extra_field.h"
 #include "tariff/frame/kept.h"
 #include "tariff/frame/messages.h"
 #include "tariff/frame/public_api.h"
@@ -502,7 +501,7 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
     dispatcher_.SetDeadline(*policy_deadline_);
   }
   if ((response.tag() & kPingBit) != 0) {
-    gateway.has_envelope_room = frame::EnvelopeRoom::Get(pulse) >= kEnvelopeBytes;
+    gateway.has_envelope_room = pulse.envelope_room() >= kEnvelopeBytes;
     gateway.clock.OnEcho(now, static_cast<int64_t>(response.tag() << 1) >> 1);
     if (gateway.clock.standing().in_doubt()) Ping(now, gateway.link);
   }

@@ -5,7 +5,6 @@
 
 #include "tariff/learn/fair_level.h"
 #include "tariff/learn/model.h"
-#include "tariff/learn/stratum.h"
 
 namespace tariff {
 namespace {
@@ -32,7 +31,7 @@ bool Sound(const wire::Guidance& guidance, const Catalog& catalog) {
 // By what may have kept the request from a depth: its ranker, its caller's estimate, or a short timeout, of
 // which those within a factor of two are alike.
 uint32_t StratumOf(const frame::Work& work, const frame::Answer& answer) {
-  const DepthSet excluded = frame::ExcludedDepths::Get(answer.tail->measured());
+  const DepthSet excluded = answer.tail->measured().excluded_depths();
   const std::optional<Duration>& timeout = work.entry.short_timeout;
   const uint64_t haste = timeout ? std::bit_width(static_cast<uint64_t>(timeout->count())) : 0;
   const uint64_t limits = 2 * haste + (work.bid.study->partial() ? 1 : 0);
@@ -116,7 +115,7 @@ void Observer::Complete(const frame::Work& work, frame::Answer& answer) {
   wire::Sample sample = depth ? Describe(work, *depth) : wire::Sample();
   if (!depth) sample.set_id(random_.Next());
   sample.set_answered_at(clock_);
-  Stratum::Add(sample, stratum);
+  sample.set_stratum(stratum);
   receipt_layout_.FromCatalog(sample);
   answer.tail.Edit().set_receipt(MakeReceipt(sample));
 }
@@ -126,7 +125,7 @@ void Observer::AddMeasured(const frame::Work& work, int depth, const frame::Answ
   const wire::Study& study = *work.bid.study;
   if (measured.item_cost_us_size() != catalog().scorer_count() || !(guidance_->answer_share() > 0)) return;
   wire::Sample sample = Describe(work, depth);
-  Stratum::Add(sample, StratumOf(work, answer));
+  sample.set_stratum(StratumOf(work, answer));
   sample.set_weight(1 / KeptShare(AnswerShare(), sample.explored()));
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     const float supplied = study.supplied_cost_us().empty() ? catalog().scorers()[scorer].item_cost_us

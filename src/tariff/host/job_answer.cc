@@ -5,7 +5,6 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/depth_names.h"
-#include "tariff/frame/extra_field.h"
 #include "tariff/host/contain.h"
 #include "tariff/host/job.h"
 #include "tariff/mesh/cause.h"
@@ -113,7 +112,7 @@ void Job::AddRareFields(frame::Answer& answer) {
   v1::Answer& tail = answer.tail.Edit();
   if (sampled_ || costs_.callers_costs()) costs_.Report(*tail.mutable_measured(), sampled_);
   if (sampled_ && !resumed()) MeasureQuality(*tail.mutable_measured());
-  if (excluded_ != 0) frame::ExcludedDepths::Add(*tail.mutable_measured(), excluded_);
+  if (excluded_ != 0) tail.mutable_measured()->set_excluded_depths(excluded_);
   if (reasons_) Explain(*reasons_, *tail.mutable_explanation() = reasons_->explanation);
   if (!candidate_) return;
   tail.mutable_depth()->assign(answer.depth);

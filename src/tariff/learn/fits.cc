@@ -9,7 +9,6 @@
 #include "tariff/learn/regression.h"
 #include "tariff/learn/retention.h"
 #include "tariff/learn/spans.h"
-#include "tariff/learn/stratum.h"
 
 namespace tariff {
 namespace {
@@ -74,14 +73,14 @@ double Events(const VectorXf& outcomes) {
 // Numbers the samples' strata from 0, commonest first. The rarest of very many share the last number.
 std::vector<int> NumberStrata(const std::vector<const wire::Sample*>& samples) {
   std::map<uint64_t, int> counts;
-  for (const wire::Sample* sample : samples) ++counts[Stratum::Get(*sample)];
+  for (const wire::Sample* sample : samples) ++counts[sample->stratum()];
   std::vector<std::pair<uint64_t, int>> commonest(counts.begin(), counts.end());
   std::ranges::stable_sort(commonest, std::greater(), &std::pair<uint64_t, int>::second);
   commonest.resize(std::min(commonest.size(), kMostStrata - 1));
   std::vector<int> numbers;
   numbers.reserve(samples.size());
   for (const wire::Sample* sample : samples) {
-    const auto found = std::ranges::find(commonest, Stratum::Get(*sample), &std::pair<uint64_t, int>::first);
+    const auto found = std::ranges::find(commonest, sample->stratum(), &std::pair<uint64_t, int>::first);
     numbers.push_back(static_cast<int>(found - commonest.begin()));
   }
   return numbers;

@@ -8,7 +8,6 @@
 
 #include "tariff/economy/estimate.h"
 #include "tariff/economy/random.h"
-#include "tariff/learn/stratum.h"
 #include "tariff/learn/terms.h"
 
 namespace tariff {
@@ -96,9 +95,7 @@ absl::StatusOr<wire::Sample> ReadReceipt(const std::string& receipt) {
       !sample.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
     return absl::InvalidArgumentError("the receipt is damaged");
   }
-  const uint64_t stratum = Stratum::Get(sample);
   sample.DiscardUnknownFields();
-  Stratum::Add(sample, stratum);
   // Only a host measures these.
   sample.clear_baseline_quality();
   sample.clear_cost_ratios();

@@ -9,7 +9,6 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/frame/codec.h"
-#include "tariff/frame/extra_field.h"
 #include "tariff/frame/messages.h"
 #include "tariff/frame/public_api.h"
 #include "tariff/mesh/candidates.h"
@@ -365,7 +364,7 @@ class StreamCall final : public ServedCall {
     counted.set_received(received_ + unseen_);
     if (counted.has_pulse() && counted.tag() != 0) {
       counted.mutable_pulse()->set_frame_layout(frame::kLayout);
-      frame::EnvelopeRoom::Add(*counted.mutable_pulse(), from_library_ ? kEnvelopeRoom : 0);
+      counted.mutable_pulse()->set_envelope_room(from_library_ ? kEnvelopeRoom : 0);
     }
     Write(counted);
     if (!response.has_pulse()) Settle(response.tag(), response.request_id());

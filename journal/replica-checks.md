@@ -18,6 +18,8 @@ These were weighed by reading, and only the last was built.
 
 A probe's success lasts ten times as long as the quickest probe took, and 5 ms at least. So probes take about a tenth of one worker's time at most. If that comes to 200 ms or more, the probe is slow enough to hurt a request, and is repeated ahead of need.
 
+A call may wait in a master's backlog for a new worker. With probes only before calls, five kills of a worker under load still gave 2 loading answers of 298. So an answer that comes later than expected waits for a fresh probe too, and is dropped if that is answered with an error. Thirty more kills then gave 1 of about 1,400. To do so for every answer would double the probes, and lose the calls of a service that fails its health path as it drains.
+
 A look-up lasts 100 ms. A call waits for the next for 20 ms at most, and not at all while the name server is slower than that. A look-up that fails changes nothing.
 
 On the host's own machine, the kernel also says which socket listens, and whose it is. That lasts 1 ms. A new socket is probed anew, and one of a user who is not trusted gets no call.
@@ -25,5 +27,5 @@ On the host's own machine, the kernel also says which socket listens, and whose 
 ## What it cannot see
 
 - A restart on another machine, or behind a master, that is complete within one success's life.
-- A call that was already in a master's backlog when its worker died. The next call's probe finds the new worker out.
+- A call that waited in a master's backlog for a new worker, if it still ended as soon as expected.
 - One loading worker among several behind one port, if the probe reaches another.

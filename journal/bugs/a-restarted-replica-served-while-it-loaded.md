@@ -10,4 +10,4 @@
 
 **Cost.** At low rates each call waits for one GET of the health path. A health path that fails later now takes its host out of service.
 
-**Tests.** `ReplicaTest.*`.
+**Tests.** `ReplicaTest.*`, `test_the_depth_goes_in_a_json_field_*`. `test_a_worker_that_restarts_quickly_*` is expected to fail.

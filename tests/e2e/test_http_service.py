@@ -162,6 +162,15 @@ def test_the_depth_goes_in_a_json_field_once_the_service_is_ready(new_fleet):
     assert reply.body == b'/\n{"id": 1.10, "options": {"effort": "high"}}'
     assert "not JSON" in new_fleet.ask("/", b"id=1").json()["error"]
 
+    def restart_under_the_call(call):
+        replica.status_for = lambda call: 503 if call.path == "/up" else 200
+        time.sleep(1)
+        return 200
+
+    replica.status_for = lambda call: restart_under_the_call(call) if call.path == "/loading" else 200
+    assert new_fleet.ask("/loading", b"{}", X_Tariff_Value=0).status == 503 and new_fleet.calls("/loading")
+    replica.status_for = lambda call: 200
+
     def apply(old, new, *flags):
         (new_fleet.folder / "new.toml").write_text(POLICY.replace(f"search = {old} ", f"search = {new} "))
         return new_fleet.run("policy", "apply", new_fleet.folder / "new.toml", *flags)
@@ -257,3 +266,13 @@ def test_bursts_of_long_answers_keep_a_gateway_within_its_memory(new_fleet):
     with concurrent.futures.ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda n: new_fleet.ask(f"/?padding={(n % 7 + 1) << 20}", X_Tariff_Value=0), range(40)))
     promise(peak_mb() - before <= 32, "the gateway grows by no more than --memory-mb")
+
+
+@known_bug("no probe follows a call that ends as soon as expected", certain=False)
+def test_a_worker_that_restarts_quickly_under_a_call_gives_no_answer_while_it_loads(new_fleet):
+    new_fleet.start_routers()
+    replica = new_fleet.add_replica("--depth-query", "depth", "--health-path", "/up")
+    new_fleet.await_depth("full", **VALUABLE)
+    replica.status_for = lambda call: 503 if call.path == "/up" and new_fleet.calls("/loading") else 200
+    reply = new_fleet.ask("/loading", X_Tariff_Value=0)
+    promise(reply.status != 200, "a worker whose health path fails gives no answer")

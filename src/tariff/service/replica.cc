@@ -102,7 +102,8 @@ void Replica::OnProbed(Time now, const absl::StatusOr<ServiceConnection::Respons
   const Duration took = now - std::exchange(probed_at_, std::nullopt).value_or(now);
   listener_until_ = kLongAgo;
   absl::Status fit = response.ok() ? CheckListener(now) : response.status();
-  if (fit.ok() && response->status / 100 != 2)
+  denies_ = response.ok() && response->status / 100 != 2;
+  if (fit.ok() && denies_)
     fit = absl::UnavailableError(absl::StrCat(service_.health_path, " answered ", response->status));
   if (fit.ok()) {
     ready_ = true;

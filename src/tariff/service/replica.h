@@ -25,6 +25,8 @@ class Replica {
 
   // While this is false, the replica is probed again and again.
   bool ready() const { return ready_; }
+  // It answered its last probe, and said that it is not ready.
+  bool denies() const { return denies_; }
   // Empty for a Unix socket.
   const std::optional<Endpoint>& endpoint() const { return endpoint_; }
 
@@ -64,6 +66,7 @@ class Replica {
   Time listener_until_ = kLongAgo;
 
   bool ready_ = false;
+  bool denies_ = false;
   Time ready_until_ = kLongAgo;
   // Of the probe that is under way.
   std::optional<Time> probed_at_;

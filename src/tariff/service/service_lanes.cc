@@ -10,6 +10,7 @@ namespace {
 
 // Some services close at once and work on. So one that is only slow is given this long after the deadline.
 constexpr Duration kCancelAfter = std::chrono::seconds(2);
+constexpr Duration kQuickestRestart = FromMillis(5);
 
 }  // namespace
 
@@ -24,7 +25,8 @@ class ServiceLanes::Lane {
 
   void Run(Time now, Call call) {
     call_ = std::move(call);
-    started_ = sent_at_ = now;
+    started_ = now;
+    took_ = {};
     if (ranking().rejected()) return skip_.Set(now);
     owner_.replica_.Confirm(now, std::bind_front(&Lane::Send, this));
   }
@@ -47,14 +49,24 @@ class ServiceLanes::Lane {
 
   void OnResponse(Time now, absl::StatusOr<ServiceConnection::Response> response) {
     if (!response.ok()) owner_.replica_.OnFailedCall(now, response.status());
-    End(now, std::move(response));
+    took_ = now - sent_at_;
+    // It may have waited in a master's backlog for a new worker, which answers while it loads.
+    const bool delayed = took_ > call_.limit * 2 / 3 + kQuickestRestart;
+    if (!response.ok() || !delayed || owner_.service_.health_path.empty())
+      return End(now, std::move(response));
+    held_ = *std::move(response);
+    owner_.replica_.Confirm(now, [this](Time at, const absl::Status& ready) {
+      ServiceConnection::Response held = std::exchange(held_, {});
+      if (ready.ok() || !owner_.replica_.denies()) return End(at, std::move(held));
+      End(at, absl::AbortedError("the service may have restarted under the call, and is not ready"));
+    });
   }
 
   void End(Time now, absl::StatusOr<ServiceConnection::Response> response) {
     CallOutcome outcome(call_);
     outcome.started = started_;
     outcome.ended = now;
-    outcome.took = now - sent_at_;
+    outcome.took = took_;
     // Its time would make the host think that no call can ever fit.
     if (outcome.took > call_.limit + owner_.patience_ && now > call_.batches.front().due && response.ok())
       response = absl::DeadlineExceededError("the service stalled");
@@ -75,8 +87,10 @@ class ServiceLanes::Lane {
   Timer skip_;
   Call call_;
   Time started_;
-  // After any wait for the replica's check, which takes no allowance.
+  // These leave out any wait for the replica's checks, which take no allowance.
   Time sent_at_;
+  Duration took_{};
+  ServiceConnection::Response held_;
 };
 
 ServiceLanes::ServiceLanes(Loop& loop, int count, const Service& service, const LocalUsers& trusted,

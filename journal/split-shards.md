@@ -45,7 +45,7 @@ The last three failed on their own seeds only after batch 2.
 
 The new timing made `Amnesia.SpendsNothingThatWasLent*/0` pass its cap. The code at fault is as old as heirs.
 An heir that was cut off from the planner had guests of two matchers, and lent the first one's floor to a host of the second. The first one's last host then moved on, so the planner granted that floor again.
-With guests of several matchers, each now gets at most an even part of its own matcher's. Only that run tests it, and the models do not cover it.
+With guests of several matchers, each now gets at most an even part of its own matcher's. `Guests.AreLentNoFloorOfAnotherOwner` tests it, and the models do not cover it.
 
 ## Wrong guesses
 

@@ -6,7 +6,7 @@ Each entry on a change has its own numbers. This one lists what nobody has measu
 | --- | --- |
 | Speed | ONNX files were not timed on fixed frames. Payloads of 100 KB through the library [may be 9% slower](overload-on-fixed-frames.md) than in 0.5.0. |
 | [Watts](watts.md), [the faster planner](planning-in-a-second.md) | Only their author has tested them. The referee judged a simulated run of watts, and no real one. |
-| An heir's guests | The mend that lends no floor to another matcher's hosts has no test of its own. One run of `Amnesia.SpendsNothingThatWasLent*` found it by chance, and nobody else has reviewed it. |
+| An heir's guests | The mend that lends no floor to another matcher's hosts has a test, `Guests.AreLentNoFloorOfAnotherOwner`, which fails without it. No model covers guests. |
 | Admission when capacity swings | Ports of `RefusalsHoldBetweenThePeaks*` and `DepthCreepsBack*` both fail, and are not in the tree. |
 | [Admission](admission.md), [sick replicas](sick-replicas.md), [costs](true-costs.md) | Only their authors have tested them. Shedding before a model server was not run again. |
 | [Earlier checks' scripts](check-of-earlier-cases.md) | Most ran only at b2cc2684, before the last changes to coordinators, admission and the planner. |

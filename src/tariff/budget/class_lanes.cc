@@ -18,19 +18,18 @@ ClassLanes ClassesOf(const wire::Census& row) {
   return classes;
 }
 
-WeightedLanes HeaviestOf(PlainLanes plain, const ClassLanes& most, const LaneWeights& weights) {
-  double lanes = plain.amount;
-  if (weights.empty()) return {lanes};
+WeightedLanes HeaviestOf(PlainLanes lanes, const ClassLanes& most, const LaneWeights& weights) {
+  if (weights.empty()) return lanes * Weight{};
   std::vector<std::pair<double, double>> by_weight;
   for (const auto& [hardware, count] : most) by_weight.emplace_back(WeightOf(weights, hardware), count);
   std::ranges::sort(by_weight, std::greater());
-  double weighted = 0;
+  WeightedLanes weighted;
   for (const auto& [weight, count] : by_weight) {
-    const double taken = std::clamp(lanes, 0.0, count);
-    weighted += weight * taken;
-    lanes -= taken;
+    const PlainLanes taken{std::clamp(lanes.amount, 0.0, count)};
+    weighted += taken * Weight{weight};
+    lanes = lanes - taken;
   }
-  return {weighted + lanes};
+  return weighted + lanes * Weight{};
 }
 
 double Growth(const ClassLanes& before, const ClassLanes& after) {

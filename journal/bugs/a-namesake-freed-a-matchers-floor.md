@@ -9,7 +9,8 @@
 **Fix.** That is proof only at the same address. Holdings and stored floors now have a hash of the address. When it changes, what the name held also counts as a silent matcher, `NAME/former`, until its hosts are found. The census counts that one as silent too.
 [An earlier attempt](../last-overspends.md) did this at every restart. A reboot of a lone server would then strand all of a tight cap for 15 minutes.
 
-**Cost.** If a named matcher changes its address and loses hosts at once, their part of its floor is stranded until you retire `NAME/former`.
+**Cost.** If a named matcher changes its address and loses hosts at once, their part of its floor is stranded until you retire `NAME/former`. A cut is not reported as in force meanwhile.
+On real processes, two of four hosts that were cut off kept 1.65 lanes of 3. They had no load, so that run shows no overspend before the fix.
 
 **Still open.** A namesake at the same address, which takes a copied network or a name in DNS. And a first cap, since nothing is leased before it.
 

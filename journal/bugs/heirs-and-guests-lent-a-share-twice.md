@@ -12,7 +12,7 @@
 
 **Cost.** A matcher that has both guests and silent hosts lends less until a planner answers.
 
-**Left.** After these fixes, one of 20,000 new seeds of the variant had subleases of 1.03 for a moment, and no second over 1.043. It was not traced.
+**Left.** After these fixes, one of 20,000 new seeds of the variant had subleases of 1.03 for a moment, and no second over 1.043. It was not traced, and neither the seed nor the variant was kept. After the namesakes' and the planner's later changes, 9,153 new seeds of `RandomSplits` itself showed none.
 
 **Mended later.** One of 9,000 further seeds had 1.02 for 20 ms. A restarted matcher left its floor unspent for a silent heir, which held that floor in its own name.
 The revocation of the wills freed the first before the second had lowered its subleases. While live matchers count for more than the cap, the planner now reports a revocation 1.2 s later.

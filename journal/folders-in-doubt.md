@@ -32,6 +32,7 @@ A snapshot of a whole disk has no sign of age. With three voters the store waits
 
 - Only voters had a mark at first. A copy from before a server voted then passed for a new member, and was in no doubt.
 - The model showed that two voters which both lose power before they save a revocation look like two snapshots. The server that revokes saves it at once, so only a revocation through a server without a vote leaves that window.
+- The recovery after a revocation first needed only one folder that is not in doubt. The model lost changes in 7 of 10,000 seeds, since the revoked voter can still acknowledge one with either of the others. With neither a copy, none of those seeds does.
 - A lone snapshot that restarts its store can outrank the real log by its generation. The coordinators' folders then refill the store, so no change is lost.
 
 ## What is left

@@ -126,10 +126,11 @@ absl::StatusOr<Authority::Files> Authority::Issue(Machine& machine, const std::s
   return files;
 }
 
-absl::Status Authority::AddRevocations(Registry& registry) const {
+absl::Status Authority::AddRevocations(Registry& registry,
+                                       absl::FunctionRef<bool(const Machine&)> is_due) const {
   const std::set<std::string> listed = SerialsRevokedIn(absl::StrJoin(registry.revocations(), ""));
   for (const Machine& machine : registry.machines()) {
-    if (!machine.revoked()) continue;
+    if (!machine.revoked() || !is_due(machine)) continue;
     for (const std::string& serial : machine.serials()) {
       if (listed.contains(serial)) continue;
       const absl::StatusOr<std::string> line = RevocationOf(certs_, serial);

@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "tariff/join/machine_folder.h"
 #include "tariff/join/secret.h"
@@ -36,8 +37,8 @@ class Authority {
 
   // Makes new credentials, and adds to `machine` those that can be revoked. One thread at a time may call it.
   absl::StatusOr<Files> Issue(Machine& machine, const std::string& region) const;
-  // Lists each certificate of a revoked machine that is not yet listed.
-  absl::Status AddRevocations(Registry& registry) const;
+  // Lists each certificate of a revoked machine that is not yet listed, if `is_due` says so of the machine.
+  absl::Status AddRevocations(Registry& registry, absl::FunctionRef<bool(const Machine&)> is_due) const;
 
  private:
   std::filesystem::path certs_;

@@ -25,6 +25,8 @@ using join::Request;
 constexpr Duration kReadTimeout = std::chrono::seconds(3);
 // Hosts that wait to join must leave this thread time for the servers that would bring a majority back.
 constexpr Duration kOutageLasts = std::chrono::seconds(1);
+// A revoked server that runs hands its hosts over first. With its links closed, it would only hold them back.
+constexpr Duration kTimeToDrain = std::chrono::milliseconds(1500);
 
 }  // namespace
 
@@ -34,10 +36,33 @@ absl::Status WrongSecret(Machine::Kind kind) {
 }
 
 // What each turn at the store does around its own edit.
-absl::Status Registrar::Complete(const StoredRegistry::Edit& edit, Registry& registry) const {
+absl::Status Registrar::Complete(const StoredRegistry::Edit& edit, Registry& registry) {
   Settle(registry);
   const absl::Status edited = edit ? edit(registry) : absl::OkStatus();
-  return edited.ok() ? authority_.AddRevocations(registry) : edited;
+  return edited.ok() ? authority_.AddRevocations(registry, std::bind_front(&Registrar::HasDrained, this))
+                     : edited;
+}
+
+bool Registrar::HasDrained(const Machine& revoked) {
+  return revoked.kind() == Machine::HOST ||
+         Now() >= drains_until_.try_emplace(revoked.id(), Now() + kTimeToDrain).first->second;
+}
+
+absl::Status Registrar::EndDrains() {
+  Registry registry = folder_.registry();
+  std::set<std::string> due;
+  for (const Machine& machine : registry.machines()) {
+    if (machine.revoked() && machine.kind() == Machine::SERVER && !ended_.contains(machine.id()) &&
+        HasDrained(machine)) {
+      due.insert(machine.id());
+    }
+  }
+  if (due.empty()) return absl::OkStatus();
+  absl::Status listed =
+      authority_.AddRevocations(registry, [&](const Machine& machine) { return due.contains(machine.id()); });
+  if (!listed.ok()) return listed;
+  ended_.merge(due);
+  return folder_.Merge(registry);
 }
 
 absl::Status Registrar::Change(const StoredRegistry::Edit& edit) {
@@ -113,8 +138,7 @@ absl::Status Registrar::Recover(const std::vector<Machine>& unseated) {
   Registry registry = folder_.registry();
   AcceptLoss(registry);
   WithdrawVotes(unseated, registry);
-  const absl::Status listed = authority_.AddRevocations(registry);
-  return listed.ok() ? folder_.Merge(registry) : listed;
+  return folder_.Merge(registry);
 }
 
 // The store stops until every member on its new list is there, and the coordinators take one step at a time.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -20,6 +21,8 @@ class Registrar {
   absl::Status Revoke(const join::Request::Revoke& request);
   // On an operator's word, and without the store: lets provisional voters run, and revokes `unseated`.
   absl::Status Recover(const std::vector<Machine>& unseated);
+  // Lists the certificates of revoked servers whose time to drain is over. It needs no store.
+  absl::Status EndDrains();
   // Makes three voters, if enough of the servers with these ids have no vote, and the present voters are all
   // in service.
   void FillVotes(const std::set<std::string>& running);
@@ -27,7 +30,8 @@ class Registrar {
 
  private:
   absl::Status Change(const StoredRegistry::Edit& edit);
-  absl::Status Complete(const StoredRegistry::Edit& edit, Registry& registry) const;
+  absl::Status Complete(const StoredRegistry::Edit& edit, Registry& registry);
+  bool HasDrained(const Machine& revoked);
   absl::Status FitHost(Machine& host);
   absl::StatusOr<wire::State> ReadVersion(const Registry& registry) const;
   absl::Status CheckVotersMayChange(const Registry& registry, const std::string& leaving) const;
@@ -35,6 +39,9 @@ class Registrar {
   join::MachineFolder& folder_;
   const Authority& authority_;
   StoredRegistry stored_;
+  // By id, when each revoked server's time to drain ends, and those for which EndDrains is done.
+  std::map<std::string, Time> drains_until_;
+  std::set<std::string> ended_;
   // Why the store was last found to have no majority, and until when hosts are told so without another try.
   absl::Status outage_;
   Time outage_until_ = kLongAgo;

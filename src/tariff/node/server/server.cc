@@ -171,6 +171,7 @@ class Server {
   }
 
   void Follow(Time now) {
+    WarnUnless(registrar_.EndDrains());
     WarnUnless(folder_.Flush());
     // The verdict is on a registry that has at least this much.
     const Registry registry = folder_.registry();

@@ -54,13 +54,13 @@ class Store {
   // Records in the store that this generation is complete. It may fail, and tells nobody.
   virtual void MarkComplete(uint64_t /*generation*/) {}
 
-  // HOST:PORT of the members, if the store can be complete. Otherwise empty.
+  // HOST:PORT of the members, or one empty address for an etcd without guards.
   virtual std::vector<std::string> members() const { return {}; }
-  // Leaves a tombstone in the store of those `members`, which ends its completeness. It also succeeds if that
-  // is this store, or holds nothing of `fleet`.
+  // Leaves a tombstone in the store of those `members`, unless that is this one or has nothing of `fleet`.
+  // NOLINTBEGIN(performance-unnecessary-value-param): an override keeps the callback
   virtual void MarkFormer(const std::vector<std::string>& /*members*/, uint64_t /*fleet*/,
                           Version /*moved_at*/, Callback<absl::Status> /*done*/) {}
-
+  // NOLINTEND(performance-unnecessary-value-param)
   // Linearizable. Null before the first version.
   virtual void Read(Callback<absl::StatusOr<SnapshotPtr>> done) = 0;
   // A read that costs the store no write to its disks. Rarely, after a leader has stalled, it may be stale.

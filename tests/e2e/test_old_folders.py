@@ -137,7 +137,7 @@ def test_the_history_outlasts_a_lost_store(tmp_path: Path) -> None:
             fleet.tariff("budget", share, "--timeout", 60)
         before = fleet.history()
         fleet.start_coordinators(2)
-        wait_for(lambda: len(list(tmp_path.glob("c2/*.archive/*history*"))) == len(before), "the third's copy")
+        wait_for(lambda: len(list(tmp_path.glob("c2/*.archive/*history*"))) == len(before), "its copy")
         fleet.stop("s0", "c0", "c1", "c2")
         for lost in [tmp_path / "s0", *tmp_path.glob("c[01]/*.archive")]:
             shutil.rmtree(lost)

@@ -56,7 +56,7 @@ The options that lost were judged by reading, and not built.
 | A mark for each product in the market's own tables | Every choice of a host would test it, in sound fleets too. |
 | **Both records, and a copy of the market's view for a product that avoids a host** | Chosen: `matcher/product_health.h`. A sound fleet pays two comparisons a request. A product pays for the copy only while it avoids a host. |
 
-The record for a whole host still ejects one whose replies are mostly faults. That leaves half of its pool, which has the same products.
+The record for a whole host still ejects one that has lately served no other product. We first thought it enough that half of its pool stays, but the other half may be broken for another product.
 
 ## A proxy in front of a cut-off gateway
 

@@ -196,6 +196,20 @@ TEST_F(Restores, ABackupBringsBackNoCapThatHasEndedAndLiftsNoneThatHasBegun) {
   EXPECT_EQ(caps[0].start(), 0);
 }
 
+// A lone coordinator of 0.5.0 writes such a version, if the budget is in kilowatts.
+TEST_F(Restores, ABudgetWhoseCapAnEarlierReleaseDroppedIsDividedAgain) {
+  ASSERT_NE(SetBudget(0.5), 0);
+  RunFor(2s);
+  for (const NodeId node : coordinators_) engine().Kill(node);
+  wire::State dropped = WithPolicy(store().newest()->state(), store().newest()->policy());
+  dropped.clear_caps();
+  store().Restore(Snapshot::Make(dropped).value());
+  for (const NodeId node : coordinators_) engine().Start(node);
+  RunFor(6s);
+  EXPECT_GT(store().newest()->state().version(), dropped.version());
+  EXPECT_EQ(store().newest()->state().caps_size(), 1);
+}
+
 // Whether routers are there to say which fleet is the true one.
 class RestoreOverAFalseFleet : public Restores, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(, RestoreOverAFalseFleet, testing::Bool());

@@ -18,6 +18,7 @@ class SickRanker final : public Ranker {
       : ranker_(ranker), symptom_(std::move(symptom)) {}
 
   std::vector<std::string> Scorers() const override { return ranker_.Scorers(); }
+  bool Resumes() const noexcept override { return ranker_.Resumes(); }
   absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
                                                  const Catalog& catalog) override {
     const Symptom symptom = symptom_(request);
@@ -47,7 +48,11 @@ class SickRanker final : public Ranker {
     void Open(const Depth& depth, int stage) override { sound->Open(depth, stage); }
     absl::Status Score(int stage, int begin, int end) override { return sound->Score(stage, begin, end); }
     Ranked Conclude(const Depth& depth) override {
-      return depth.name == catalog().depths()[kBaseline].name ? sound->Conclude(depth) : Ranked();
+      return depth.stages.size() == 1 ? sound->Conclude(depth) : Ranked();
+    }
+    std::vector<uint64_t> Kept(const Depth& depth, int stage) override { return sound->Kept(depth, stage); }
+    absl::Status Resume(const Depth& depth, int stage, std::span<const uint64_t> kept) override {
+      return sound->Resume(depth, stage, kept);
     }
 
     std::unique_ptr<tariff::Ranking> sound;

@@ -37,6 +37,44 @@ INSTANTIATE_TEST_SUITE_P(, BrokenModel,
                          testing::Values(Symptom::kFails, Symptom::kBusy, Symptom::kRejects,
                                          Symptom::kEmpty));
 
+TEST(BrokenModelOfABusyProduct, LeavesItsHostsOtherProductsThere) {
+  Clinic clinic(
+      Products(0.2) + "regions.east = { hosts = { gen2 = 2 }, rate = 100 }",
+      [](const Node& host, uint64_t) { return host.number == 0 ? Symptom::kRejects : Symptom::kNone; },
+      "feed");
+  EXPECT_EQ(clinic.Spoilt(), 0);
+  EXPECT_GT(clinic.ShareOfCalls(0), 0.12);
+}
+
+// Its deeper scorers drop every item of one request in five, on every host that has them.
+TEST(SoundModel, ThatFiltersEjectsNoHostForTheSakeOfShallowerOnes) {
+  Clinic clinic(
+      Products(0.1) + R"(
+      classes.deep = { lanes = 1, speed = { light = 4, medium = 4, large = 4, rerank = 4 } }
+      classes.shallow = { lanes = 1, speed = { light = 1, medium = 0, large = 0, rerank = 0 } }
+      regions.east = { hosts = { deep = 2, shallow = 3 }, rate = 100 }
+    )",
+      [](const Node&, uint64_t request) {
+        return Drawn(0.2, request) ? Symptom::kEmptyWhenDeep : Symptom::kNone;
+      },
+      "feed");
+  EXPECT_EQ(clinic.most_ejected(), 0);
+}
+
+TEST(BrokenModelOfASecondHost, CostsNoAnswer) {
+  Clinic clinic(R"(
+      handoffs = true
+      classes.first = { lanes = 1, speed = { light = 1, medium = 0, large = 0, rerank = 0 } }
+      classes.second = { lanes = 1, speed = { light = 0, medium = 4, large = 4, rerank = 4 } }
+      regions.east = { hosts = { first = 4, second = 3 }, rate = 100 }
+    )",
+                [](const Node& host, uint64_t) {
+                  return host.name == "east/second/0" ? Symptom::kEmptyWhenDeep : Symptom::kNone;
+                });
+  EXPECT_EQ(clinic.Spoilt(), 0);
+  EXPECT_GT(clinic.trial().Metric(Kind::kMatcher, "tariff_matcher_handoff_answers_total"), 100);
+}
+
 TEST(BrokenModelOfARareProduct, CostsNoAnswerAndIsNamed) {
   for (const Symptom symptom : {Symptom::kRejects, Symptom::kEmpty}) {
     Clinic clinic(

@@ -8,9 +8,16 @@
 #include "tariff/control/host_claims.h"
 #include "tariff/control/mesh_coordinator.h"
 #include "tariff/membership/claims.h"
+#include "tariff/policy/budgets.h"
 
 namespace tariff {
 namespace {
+
+// Release 0.5.0 drops the cap of a budget that it cannot read. Any change opens it again.
+bool LacksACap(const wire::State& state) {
+  return std::ranges::count_if(CapLanes(state.policy()),
+                               [](const auto& lanes) { return lanes.has_value(); }) > state.caps_size();
+}
 
 // Plans wait for operators' changes, but a stream of changes must not stop them for good.
 constexpr Duration kLongestYield = FromMillis(2000);
@@ -84,11 +91,15 @@ std::optional<wire::ChangeRequest> MeshCoordinator::FindElapsed(Time now) {
   wire::ChangeRequest request;
   wire::ChangeRequest::Elapse& due = *request.mutable_elapse() = DuePowerCaps(time, snapshot()->policy());
   const int count = due.begun_caps_size() + due.ended_caps_size();
-  if (count == 0) return std::nullopt;
+  *request.mutable_time() = time;
+  if (count == 0) {
+    if (!LacksACap(snapshot()->state())) return std::nullopt;
+    request.set_reason("an earlier release had left a budget undivided");
+    return request;
+  }
   request.set_reason(!due.begun_caps().empty() ? due.begun_caps(0) + " begins"
                                                : due.ended_caps(0) + " has ended");
   if (count > 1) absl::StrAppend(request.mutable_reason(), ", and ", count - 1, " more");
-  *request.mutable_time() = time;
   return request;
 }
 

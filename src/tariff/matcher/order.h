@@ -76,7 +76,13 @@ struct Order : OpenRequest {
   // It has been answered with a baseline that has items.
   bool had_items = false;
   // The hosts whose rankers have failed it, or gave a reply that was set aside for another host's.
-  std::vector<std::pair<LinkId, wire::RankerFault>> faults;
+  struct Fault {
+    LinkId host{};
+    wire::RankerFault kind = wire::NO_FAULT;
+    // Of an empty list.
+    uint32_t depth = kBaseline;
+  };
+  std::vector<Fault> faults;
   // The last such reply, which stands if no other comes, unless its host was known to be sick.
   std::unique_ptr<frame::Kept<frame::Reply>> doubted;
   // From a handoff on: the first host's final reply, which stands unless the second host betters it.

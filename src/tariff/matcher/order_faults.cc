@@ -3,6 +3,16 @@
 #include "tariff/matcher/orders.h"
 
 namespace tariff {
+namespace {
+
+bool RanScorersOf(const Catalog& catalog, uint32_t ran, uint32_t other) {
+  if (std::cmp_greater_equal(std::max(ran, other), catalog.depth_count())) return false;
+  return std::ranges::all_of(catalog.depths()[other].stages, [&](const Stage& stage) {
+    return Has(catalog.Using(stage.scorer), static_cast<int>(ran));
+  });
+}
+
+}  // namespace
 
 bool Orders::Doubts(Time now, Order& order, Peer& host, frame::Reply& reply) {
   const wire::RankerFault fault = FaultOf(reply);
@@ -13,7 +23,7 @@ bool Orders::Doubts(Time now, Order& order, Peer& host, frame::Reply& reply) {
     return false;
   }
   const bool suspect = roster_.CountReply(now, order.product, host.link, fault);
-  if (fault == wire::FAILURES) order.faults.emplace_back(host.link, fault);
+  if (fault == wire::FAILURES) order.faults.push_back({host.link, fault});
   if (fault == wire::NO_FAULT || fault == wire::FAILURES || !suspect) return false;
   const bool sick = roster_.IsSick(now, order.product, host.link);
   if (!dispatcher_.AskAnother(now, order, host, reply.provisional)) {
@@ -22,7 +32,7 @@ bool Orders::Doubts(Time now, Order& order, Peer& host, frame::Reply& reply) {
     return false;
   }
   books_.OnRankerFailure(order, reply);
-  order.faults.emplace_back(host.link, fault);
+  order.faults.push_back({host.link, fault, reply.depth});
   if (sick) {
     order.reason = v1::Refusal::RANKER_FAILED;
   } else {
@@ -44,10 +54,14 @@ bool Orders::SetAsideFor(Time now, const OpenRequest& request, Upstream& host, D
 
 void Orders::JudgeFaults(Time now, Order& order, const Peer& host, const frame::Reply& reply) {
   // A later stage may yet leave the list empty here too.
-  if (reply.provisional && order.faults.back().second == wire::EMPTY_LISTS) return;
-  for (const auto& [link, fault] : std::exchange(order.faults, {})) {
-    if (FaultOf(reply) == wire::NO_FAULT && link != host.link)
-      roster_.OnServedElsewhere(now, order.product, link, fault);
+  if (reply.provisional && order.faults.back().kind == wire::EMPTY_LISTS) return;
+  const ProductView* product = ProductOf(order);
+  for (const Order::Fault& fault : std::exchange(order.faults, {})) {
+    if (FaultOf(reply) != wire::NO_FAULT || fault.host == host.link || product == nullptr) continue;
+    // A scorer that has not run here may rightly have dropped every item.
+    if (fault.kind == wire::EMPTY_LISTS && !RanScorersOf(product->catalog(), reply.depth, fault.depth))
+      continue;
+    roster_.OnServedElsewhere(now, order.product, fault.host, fault.kind);
   }
 }
 

@@ -88,14 +88,18 @@ void Orders::OnSecondReply(Time now, Order& order, Peer& host, frame::Reply& rep
   if (dispatcher_.OnAnswer(now, host, reply.id, reply.provisional) == nullptr) return;
   const std::unique_ptr<OpenRequest> closed = dispatcher_.Close(order);
   if (reply.outcome.answer) host.CountAnswer(now);
-  // Another host has served this request, so the fault is the ranker's. It would otherwise look idle.
-  if (FaultOf(reply) == wire::FAILURES) dispatcher_.OnFailure(now, order, host);
   frame::Reply& held = *order.held;
+  const wire::RankerFault fault = FaultOf(reply);
+  // There is no time for a second opinion, so the first host's answer stands in for a suspect's empty list.
+  const bool doubted = reply.outcome.answer && !held.empty &&
+                       roster_.CountReply(now, order.product, host.link, fault) && fault == wire::EMPTY_LISTS;
+  // Another host has served this request, so the fault is the ranker's. It would otherwise look idle.
+  if (fault == wire::FAILURES || doubted) dispatcher_.OnFailure(now, order, host);
   held.lane_time = held.lane_time.value_or(Duration{}) + reply.lane_time.value_or(Duration{});
   if (const std::string& warning = reply.tail->warning(); !warning.empty())
     AddWarning(warning, *held.outcome.answer->tail.Edit().mutable_warning());
   const ProductView* product = ProductOf(order);
-  if (!reply.outcome.answer || product == nullptr)
+  if (!reply.outcome.answer || doubted || product == nullptr)
     return AnswerAsHeld(now, order, v1::Explanation::PLACEMENT);
   ++handoff_answers_;
   Join(*held.outcome.answer, product->pipeline->splits().heads()[order.work.tail->resume().head()],

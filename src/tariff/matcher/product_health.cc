@@ -16,13 +16,15 @@ const ProductHealth::Record* ProductHealth::Find(ProductId product, LinkId host)
   return found != records->hosts.end() ? &found->second : nullptr;
 }
 
-float ProductHealth::UsualBeside(Time now, const Product& product, LinkId host) {
-  std::vector<const Outlier*> others;
-  for (const auto& [link, record] : product.hosts) {
-    if (link != host && !record.outlier.Ejected(now) && record.outlier.Known(now))
-      others.push_back(&record.outlier);
+float ProductHealth::UsualBeside(Time now, const Product& product, const Record& host) {
+  std::vector<const Outlier*> all;
+  std::vector<const Outlier*> alike;
+  for (const auto& [link, other] : product.hosts) {
+    if (&other == &host || other.outlier.Ejected(now) || !other.outlier.Known(now)) continue;
+    all.push_back(&other.outlier);
+    if (other.pool == host.pool) alike.push_back(&other.outlier);
   }
-  return Outlier::UsualAmong(others);
+  return Outlier::UsualAmong(alike.empty() ? std::move(all) : std::move(alike));
 }
 
 void ProductHealth::AvoidUntil(Time until, Product& product) {
@@ -30,13 +32,14 @@ void ProductHealth::AvoidUntil(Time until, Product& product) {
   avoids_until_ = std::max(avoids_until_, until);
 }
 
-bool ProductHealth::OnReply(Time now, ProductId product, LinkId host, wire::RankerFault fault) {
+bool ProductHealth::OnReply(Time now, ProductId product, LinkId host, int pool, wire::RankerFault fault) {
   if (fault == wire::NO_FAULT && (products_.empty() || !products_.contains(product))) return false;
   Product& records = products_[product];
   Record& record = records.hosts[host];
+  record.pool = pool;
   record.answers += fault == wire::NO_FAULT ? 1 : 0;
   if ((fault != wire::NO_FAULT || record.outlier.suspect()) && now >= record.usual_until) {
-    record.usual = UsualBeside(now, records, host);
+    record.usual = UsualBeside(now, records, record);
     record.usual_until = now + Outlier::kUsualLasts;
   }
   record.outlier.OnReply(now, fault, record.usual);
@@ -48,7 +51,7 @@ void ProductHealth::OnServedElsewhere(Time now, ProductId product, LinkId host, 
   Product& records = products_[product];
   Record& record = records.hosts[host];
   if (record.outlier.Ejected(now) || !record.outlier.OnProof()) return;
-  record.usual = UsualBeside(now, records, host);
+  record.usual = UsualBeside(now, records, record);
   const auto ejected =
       std::ranges::count_if(records.hosts, [&](const auto& one) { return one.second.outlier.Ejected(now); });
   // At least half of the hosts that have replied for the product stay.

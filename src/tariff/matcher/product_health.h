@@ -1,5 +1,6 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -10,6 +11,25 @@
 
 namespace tariff {
 
+// The last two products for which a host has given a sound reply.
+class LatelyServed {
+ public:
+  void Add(Time now, ProductId product) {
+    if (std::exchange(last_, product) != product) other_at_ = last_at_;
+    last_at_ = now;
+  }
+  bool AnyBut(Time now, ProductId product) const {
+    return now < (product != last_ ? last_at_ : other_at_) + kLately;
+  }
+
+ private:
+  static constexpr Duration kLately = std::chrono::seconds(10);
+
+  ProductId last_{};
+  Time last_at_ = kLongAgo;
+  Time other_at_ = kLongAgo;
+};
+
 // What each host's ranker does with each product, since one model can break while the others are sound. A
 // fault here keeps only that product's requests from the host, and never from their last way.
 //
@@ -17,7 +37,7 @@ namespace tariff {
 class ProductHealth {
  public:
   // Returns whether the host is a suspect for this product, as outlier.h has it.
-  bool OnReply(Time now, ProductId product, LinkId host, wire::RankerFault fault);
+  bool OnReply(Time now, ProductId product, LinkId host, int pool, wire::RankerFault fault);
   // Another host has served a request on which this one had that fault.
   void OnServedElsewhere(Time now, ProductId product, LinkId host, wire::RankerFault fault);
   // As Dispatcher::OnFailure does with a whole host. `holders` have the product, this one included.
@@ -37,6 +57,7 @@ class ProductHealth {
  private:
   struct Record {
     Outlier outlier;
+    int pool = 0;
     Ejection aside;
     uint64_t answers = 0;
     // The other hosts' share of faults, which takes a pass over them.
@@ -52,7 +73,8 @@ class ProductHealth {
 
   const Product* Find(ProductId product) const;
   const Record* Find(ProductId product, LinkId host) const;
-  static float UsualBeside(Time now, const Product& product, LinkId host);
+  // In the host's own pool, since other pools may run other depths. A host that is alone there goes by all.
+  static float UsualBeside(Time now, const Product& product, const Record& host);
   void AvoidUntil(Time until, Product& product);
 
   absl::flat_hash_map<ProductId, Product> products_;

@@ -163,6 +163,7 @@ class Roster {
     Slowness slowness;
     RankerRecord ranker;
     Outlier outlier;
+    LatelyServed served;
     // Its peers' share of faults, which takes a pass over them.
     float usual_faults = 0;
     Time usual_until = kLongAgo;

@@ -44,8 +44,10 @@ bool Roster::CountReply(Time now, ProductId product, LinkId link, wire::RankerFa
     member.usual_until = now + Outlier::kUsualLasts;
   }
   member.outlier.OnReply(now, fault, member.usual_faults);
-  const bool for_product = market_.products().size() > 1 && by_product_.OnReply(now, product, link, fault);
-  return for_product || member.outlier.suspect();
+  if (market_.products().size() == 1) return member.outlier.suspect();
+  if (fault == wire::NO_FAULT) member.served.Add(now, product);
+  return by_product_.OnReply(now, product, link, market_.PoolOf(member.id), fault) ||
+         member.outlier.suspect();
 }
 
 bool Roster::IsSuspect(ProductId product, LinkId link) const {
@@ -102,8 +104,9 @@ void Roster::OnServedElsewhere(Time now, ProductId product, LinkId link, wire::R
   if (member.outlier.Ejected(now) || !member.outlier.OnProof()) return;
   const Peers peers = PeersOf(now, *place);
   member.usual_faults = peers.usual;
-  // At least half of a pool stays.
-  member.outlier.Judge(now, fault, peers.usual, /*room=*/peers.fit > peers.ejected);
+  // At least half of a pool stays, and so does a host that serves other products.
+  const bool room = peers.fit > peers.ejected && !member.served.AnyBut(now, product);
+  member.outlier.Judge(now, fault, peers.usual, room);
   Refresh(now, *place);
 }
 

@@ -28,7 +28,7 @@ Three servers acknowledged two changes, and were killed. The first came back alo
 | The mark is the folder's inode or time of change. | Lost. A restore in place keeps the first, and systemd's `chown` alters the second. |
 | **A file states its own time of creation, and is deleted when the fleet grows.** | Won. It is false in any copy of the files, even one that is written over the folder. The server then waits for another, or for its operator to delete the file. |
 
-The same run now refuses all four changes, and ends on the newest. A snapshot of the whole disk keeps the time of creation. Nothing on that machine can tell it from a reboot, so it stays in [the known issues](../docs/known-issues.md).
+The same run now refuses all four changes, and ends on the newest. A snapshot of the whole disk keeps the time of creation. Nothing on that machine can tell it from a reboot, so it stays in [the known issues](../README.md#known-issues).
 
 ## Other finds
 

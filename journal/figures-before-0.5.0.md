@@ -334,7 +334,7 @@ are refused (four runs on two machines, none stolen).
 
 ## Known misses
 
-These were measured on 0.2.0. The [known issues](../docs/known-issues.md) say which bugs are still open.
+These were measured on 0.2.0. The [known issues](../README.md#known-issues) say which bugs are still open.
 
 - The whole fleet misses its aims of 0.95 in the worst 3 s, a median of 45 ms and one refusal in a million. Two runs had late answers.
 - At ten times Fennel the planner works 2.4 to 2.6 times as hard, and the aim was twice. An operator's change then [stalls each router](tenfold.md#versions) for 10 ms or more.

@@ -41,7 +41,7 @@ The eighth, `FullOnesAcknowledgeNoChangeButHoldUpNone`, **has no strict successo
 ## Exceptions that the guarantees gained
 
 `one_call` and `second_calls = false` are new, and off by default. With either, a fault can refuse more than the promised 0.01%. The guarantees say so, and for `one_call` that is a miss and no fix: it was meant to keep all four promises.
-`KnownBugOfOneCall.*` and [the known issues](../docs/known-issues.md) state each case.
+`KnownBugOfOneCall.*` and [the known issues](../README.md#known-issues) state each case.
 
 With majorities, the guarantees say that a fleet can go on without a change if the store and a coordinator's folder both go back while its other holders are away. That is an exception to the third promise, and no fix.
 [It happened](check-of-routers.md#changes-and-versions) in five of eight real runs. It has since been [closed by a wait](old-folders.md).

@@ -18,7 +18,7 @@ The [bug that it guards against](callers-copied-requests-into-the-same-queue.md)
 ## `SilentLink.CostsNoAnswerAndIsBackWithinASecondOfHealing`
 
 It asserted that a node works again within a second, unless it is a matcher that all hosts have left. That never held. A cut of 100 ms can move some of a shard's hosts and not the rest.
-Gateways then feed one of the two matchers, and a host leaves a matcher that answers only after 1 to 3 s. In about three such misses in five, a host is idle too, which is an [open bug](../../docs/known-issues.md#depth-and-reports).
+Gateways then feed one of the two matchers, and a host leaves a matcher that answers only after 1 to 3 s. In about three such misses in five, a host is idle too, which is an [open bug](../../README.md#depth-and-reports).
 
 | | 0.5.0 | now |
 | --- | --- | --- |

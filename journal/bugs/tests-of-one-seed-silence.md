@@ -33,5 +33,5 @@ None of these is mended.
 - **Third test.** The cut strikes 3 s after the east's matchers restart. In two traced runs, the hosts were split between both matchers. When the last moved,
   at 22 to 24 s, the east had too little for its baselines for half a second. In another run, the first allowances after the cut were too small.
 - **Fourth test.** About ten baselines are held at the pause, so chance decides on which side of ten a seed falls.
-- **Fifth test.** Its window assumes that a baseline is back within 5 ms of the round trip, but one [can take about 20 ms](../../docs/known-issues.md#needless-refusals).
+- **Fifth test.** Its window assumes that a baseline is back within 5 ms of the round trip, but one [can take about 20 ms](../../README.md#needless-refusals).
   Refused requests left up to 103 ms before the fault. On about one seed in twenty, one that left up to 8 ms after it is refused too; those were not traced.

@@ -1,4 +1,4 @@
-"""Groups of products hold in a fleet that is half upgraded, and when its coordinators roll back."""
+"""A fleet with groups of products keeps its cap while it is half upgraded, and its coordinators roll back."""
 
 from contextlib import closing
 

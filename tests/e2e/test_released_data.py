@@ -49,6 +49,12 @@ def recorded_addresses(name):
         yield
 
 
+@pytest.fixture(autouse=True)
+def rebooted(tmp_path, monkeypatch):
+    """Hosts remember each fleet's last version until a reboot, and every run here is of the same fleets."""
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path))
+
+
 @pytest.fixture
 def fleet(tmp_path):
     with recorded_addresses(RECORDED_IP), closing(ByHand(tmp_path, RECORDED_IP)) as started:
@@ -151,6 +157,7 @@ def test_a_drain_of_a_process_holds_its_machine_even_after_an_undone_undrain(fle
     fleet.tariff("budget", 1)
     place = ["--region", "local", "--coordinators", fleet.coordinator]
     fleet.start("matcher", "matcher", *place, "--listen", f"{fleet.ip}:7410")
+    fleet.start_gateway(fleet.coordinator)
     fleet.wrapper = ["unshare", "--map-root-user", "--uts", "sh", "-c", 'hostname rank && exec "$@"', "-"]
     fleet.start("host", "host", *place, "--class", "standard", "--ranker", "fennel")
 
@@ -159,11 +166,13 @@ def test_a_drain_of_a_process_holds_its_machine_even_after_an_undone_undrain(fle
         return {host["name"]: host["state"] for host in hosts}.get(name)
 
     wait_for(lambda: state() == "drained", "the host to be drained")
+    assert not answers(fleet)
     assert former in fleet.run("undrain", name).stderr
     fleet.tariff("undrain", former)
-    wait_for(lambda: state() in ("serving", "resting"), "the drain to end")
+    wait_for(lambda: answers(fleet), "an answer")
     fleet.tariff("policy", "rollback", "--force")
     wait_for(lambda: state() == "drained", "the drain to hold again")
+    wait_for(lambda: not answers(fleet), "the answers to end")
     fleet.tariff("undrain", "--gone")
     assert former in fleet.tariff("policy", "show")
 

@@ -20,7 +20,8 @@ class ReleasedServers(Servers):
 
 
 @pytest.mark.parametrize("recorded, names", [("one-server", "a"), ("three-servers", "abc")])
-def test_a_fleet_that_lost_power_goes_on_from_its_folders(tmp_path, recorded, names):
+def test_a_fleet_that_lost_power_goes_on_from_its_folders(tmp_path, monkeypatch, recorded, names):
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path))
     with tarfile.open(Release("0.6.0").folder / f"{recorded}.tar.xz") as archive:
         archive.extractall(tmp_path)
     # The manual's step for a copy of the only voter's folder.

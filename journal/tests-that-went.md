@@ -1,10 +1,10 @@
 # The tests that went since 0.5.0
 
-Each passed in 0.5.0, and is gone or renamed. **Two are still owed a successor.** [A later review](check-of-old-folders.md#tests) checked six others' successors, and tightened one.
+Each passed in 0.5.0, and is gone or renamed. **Two are back only as expected failures.** [A later review](check-of-old-folders.md#tests) checked six others' successors, and tightened one.
 
 | tests | what became of them |
 | --- | --- |
-| `UnderDelay.DepthCreepsBack*`, `UnderDelay.RefusalsHoldBetweenThePeaks*` | **Their promises stand, and they have no strict successor.** Ported to [admission](admission.md), both fail: 0.96 of depth is back at 1.5 s, and nothing is shed where over 0.3 is wanted. The product must be mended first. |
+| `UnderDelay.DepthCreepsBack*`, `UnderDelay.RefusalsHoldBetweenThePeaks*` | **Their promises stand, and are broken.** `KnownBugUnderDelay.*` ports them to [admission](admission.md), with their times and limits. Both are expected to fail: 0.96 of depth is back at 1.5 s, and nothing is shed where over 0.3 is wanted. |
 | `Commands.AKeptDrainIsStored*`, `Commands.APowerCapAboveTheHostBudget*` | Their subject, storing for readers of 0.4.0, is gone. `ADrainThatTheFifthReleaseStoredApart*` and `APowerCapThatTheFifthReleaseStoredInLanes*` test that what was so stored still holds. Both are as strict. |
 | `TwoStores.AMoveMarks*`, `TwoStores.AStrayCoordinator*` | The mark is gone. [Backups](confirmed-backups.md) names their successors, which are now as strict. |
 | `Layouts.NoRequestWaitsForTrials*` | The search for layouts [is gone](declaring-a-model.md). `AFirstRequestWaitsForNoTrials` follows it, and is stricter. |

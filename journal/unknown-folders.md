@@ -47,3 +47,8 @@ In each of these, all that runs is byte for byte as it was at a time when the fl
 
 The first could be closed by never letting the store vouch. One dead coordinator and one restart would then stop all changes and plans, and a capped fleet within 15 minutes. No rule closes the second, since nothing has the change.
 The third would need the restore to stop the old coordinators. It may not reach them, and a drill with a backup must not stop the live fleet.
+
+## A gain that we did not plan
+
+A restarted coordinator now opens its folder beside a restore that nobody has taken up yet. So the folder's census outlasts the restore, and hosts that the backup lacks are made up for.
+That showed when `KnownBugOfTheCensus.HostsAreMissedIfABackup*` stopped failing. Its script is now a plain test, and the expected failure also empties the folders. Its two neighbours run both ways.

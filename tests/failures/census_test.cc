@@ -343,7 +343,7 @@ TEST(UnconfirmedCut, AfterARestoreASilentRegionCountsForMoreHostsThanItExpects) 
 // other routers and the coordinators restart.
 class RestoreBesideAnIsland : public Reshaping {
  public:
-  RestoreBesideAnIsland(int expected, double cap, bool names_matchers = false)
+  RestoreBesideAnIsland(int expected, double cap, bool names_matchers = false, bool folders_last = true)
       : Reshaping(
             Script(28s, absl::StrFormat(
                             "regions.east = { hosts = { gen2 = 8 }, expected = { gen2 = %d }, rate = 600 }",
@@ -358,6 +358,7 @@ class RestoreBesideAnIsland : public Reshaping {
     std::vector<NodeId> others = All(Kind::kCoordinator);
     others.insert(others.end(), {standby, Find(Kind::kGateway, 1)});
     for (const NodeId node : others) engine().Kill(node);
+    for (const NodeId node : All(Kind::kCoordinator)) run().fleet().folder(node).lasts = folders_last;
     wire::State backup = run().fleet().store().versions().front()->state();
     if (names_matchers) {
       wire::Census& row = *backup.mutable_census(0) = newest().census(0);
@@ -370,15 +371,25 @@ class RestoreBesideAnIsland : public Reshaping {
 };
 
 TEST(UnconfirmedCut, DoesNotShrinkWhatARestoreLeftInDoubt) {
-  RestoreBesideAnIsland trial(/*expected=*/8, /*cap=*/7);
-  trial.Until(21s);
-  trial.Edit(CapAt(4.4));
-  trial.run().Finish();
-  EXPECT_LE(trial.MostLanes(24s, 28s), 1.05 * 4.4);
+  for (const bool folders_last : {true, false}) {
+    RestoreBesideAnIsland trial(/*expected=*/8, /*cap=*/7, /*names_matchers=*/false, folders_last);
+    trial.Until(21s);
+    trial.Edit(CapAt(4.4));
+    trial.run().Finish();
+    EXPECT_LE(trial.MostLanes(24s, 28s), 1.05 * 4.4) << folders_last;
+  }
 }
 
 TEST(UnconfirmedCut, AfterARestoreASilentMatcherCountsForHostsThatTheBackupLacks) {
-  RestoreBesideAnIsland trial(/*expected=*/4, /*cap=*/4, /*names_matchers=*/true);
+  for (const bool folders_last : {true, false}) {
+    RestoreBesideAnIsland trial(/*expected=*/4, /*cap=*/4, /*names_matchers=*/true, folders_last);
+    trial.run().Finish();
+    EXPECT_LE(trial.MostLanes(24s, 28s), 1.05 * 4) << folders_last;
+  }
+}
+
+TEST(UnconfirmedCut, AfterARestoreTheFoldersCountHostsAndMatchersThatTheBackupLacks) {
+  RestoreBesideAnIsland trial(/*expected=*/4, /*cap=*/4);
   trial.run().Finish();
   EXPECT_LE(trial.MostLanes(24s, 28s), 1.05 * 4);
 }
@@ -411,7 +422,7 @@ TEST(UnconfirmedCut, CostsNothingForNodesThatStoppedInOrderWhileNoPlannerRan) {
 
 // No design can count them: see journal/census.md.
 TEST(KnownBugOfTheCensus, HostsAreMissedIfABackupKnowsNeitherThemNorTheirMatcher) {
-  RestoreBesideAnIsland trial(/*expected=*/4, /*cap=*/4);
+  RestoreBesideAnIsland trial(/*expected=*/4, /*cap=*/4, /*names_matchers=*/false, /*folders_last=*/false);
   trial.run().Finish();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(trial.MostLanes(24s, 28s), 1.05 * 4), "MostLanes");
 }

@@ -111,7 +111,8 @@ TEST_F(StagedGateway, PublishesItsDrawAndCountsWhatCallersRefuseForAStagedDeadli
   EXPECT_EQ(Refused(false), 0);
 }
 
-// A host of 0.6.0 leaves a name unmarked if both sides share it under its own version, which may be an earlier one.
+// A host of 0.6.0 leaves a name unmarked if both sides share it under its own version, which may be an
+// earlier one.
 TEST_F(StagedGateway, PassesOnTheNameThatTheHostGave) {
   candidate().mutable_depths(1)->set_name("renamed");
   Change(kWide);

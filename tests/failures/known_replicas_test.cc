@@ -69,6 +69,31 @@ TEST(KnownBugOfSickReplicas, TheirFirstFaultsReachCallers) {
   }
 }
 
+// The most hosts that status names as ejected, when this one has the symptom.
+uint32_t Ejected(const std::string& name, Symptom symptom) {
+  int faults = 0;
+  Clinic clinic(R"(
+      handoffs = true
+      classes.first = { lanes = 1, speed = { light = 1, medium = 0, large = 0, rerank = 0 } }
+      classes.second = { lanes = 1, speed = { light = 0, medium = 4, large = 4, rerank = 4 } }
+      regions.east = { hosts = { first = 4, second = 3 }, rate = 100 }
+    )",
+                [&](const Node& host, uint64_t) {
+                  if (host.name != name) return Symptom::kNone;
+                  ++faults;
+                  return symptom;
+                });
+  EXPECT_GT(faults, 3);
+  EXPECT_EQ(clinic.Spoilt(), 0);
+  return clinic.most_ejected();
+}
+
+TEST(KnownBugOfStatus, AHostWhoseEmptyListsEndHandoffsIsNotNamed) {
+  EXPECT_EQ(Ejected("east/first/0", Symptom::kEmpty), 1);
+  const uint32_t ejected = Ejected("east/second/0", Symptom::kEmptyWhenDeep);
+  KNOWN_TO_FAIL(EXPECT_EQ(ejected, 1));
+}
+
 // A lone replica fails every call of one request.
 int CallsOfAFailedRequest(bool standby) {
   std::array<std::unique_ptr<Patient>, 1> patients;

@@ -9,6 +9,7 @@ import zlib
 from harness import wait_for
 
 MESSAGE, STATE = 0x10, 0x12
+RELEASE = 7
 FALSE_VERSION = 1_000_000
 RENEWED = "took up the renewed"
 
@@ -33,7 +34,8 @@ class Thief:
         connection = socket.create_connection((host, port), 30)
         self.link = context.wrap_socket(connection, server_hostname="router.tariff")
         self.input = self.link.makefile("rb")
-        self.send(MESSAGE, field(1, field(1, 3) + field(2, 3) + field(3, b"thief") + field(4, b"east")))
+        hello = field(1, 3) + field(2, 3) + field(3, b"thief") + field(4, b"east") + field(1050, RELEASE)
+        self.send(MESSAGE, field(1, hello))
 
     def send(self, kind, body):
         self.link.sendall(struct.pack(">BI", kind, len(body)) + body)

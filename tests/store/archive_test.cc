@@ -51,6 +51,17 @@ TEST_F(ArchiveTest, GivesARefilledStoreItsHistoryAndModels) {
   EXPECT_EQ(Client(members_.access()).History(UINT64_MAX, 9).size(), 3);
 }
 
+TEST_F(ArchiveTest, FetchesFilesAgainThatAPowerCutHasEmptied) {
+  const LastVersion other = LastVersion::Open(members_.folder() / "other", "b", members_.access()).value();
+  const std::filesystem::path folder = other.ArchiveOf(0);
+  const std::map<std::string, size_t> whole = ArchiveFolder(disk_.ArchiveOf(0)).keys();
+  ArchiveFolder emptied(folder);
+  for (const auto& [key, size] : whole) ASSERT_TRUE(emptied.Put(key, ""));
+  Archive restarted(other, members_.access(), [] {});
+  restarted.OnVersion(Client(members_.access()).Newest());
+  EXPECT_TRUE(Eventually([&] { return ArchiveFolder(folder).keys() == whole; }));
+}
+
 TEST_F(ArchiveTest, AddsNothingToARestoredBackup) {
   Refill(kStoreAuthor);
   ASSERT_TRUE(Eventually([&] { return Kept() == 1; }));

@@ -65,7 +65,7 @@ SnapshotPtr Archive::KeepChanges() {
   SnapshotPtr newest = newest_;
   const std::deque<SnapshotPtr> changes = std::exchange(changes_, {});
   lock.unlock();
-  if (newest && !folder_) folder_.emplace(disk_.ArchiveOf(newest->state().fleet()));
+  if (newest && !folder_) folder_.emplace(disk_.ArchiveOf(newest->state().fleet())).ForgetDamaged();
   for (const SnapshotPtr& change : changes) folder_->Put(HistoryKey(change->version()), StoredValue(*change));
   return newest;
 }

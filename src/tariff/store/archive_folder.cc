@@ -48,6 +48,10 @@ std::optional<std::string> ArchiveFolder::Get(const std::string& key) {
   return std::nullopt;
 }
 
+void ArchiveFolder::ForgetDamaged() {
+  for (const auto& [key, size] : std::map(sizes_)) Get(key);
+}
+
 bool ArchiveFolder::MakeRoom(const std::string& key, size_t bytes) {
   for (const auto& [other, size] : sizes_)
     bytes += other != key && IsHistory(other) == IsHistory(key) ? size : 0;
@@ -66,7 +70,7 @@ bool ArchiveFolder::Put(const std::string& key, const std::string& value) {
     return false;
   mkdir(folder_.c_str(), S_IRWXU);
   sizes_[key] = value.size();
-  if (WriteFile(FileOf(key), value).ok()) return true;
+  if (WriteDurably(FileOf(key), value).ok()) return true;
   Erase(key);
   return false;
 }
@@ -79,7 +83,7 @@ void ArchiveFolder::Erase(const std::string& key) {
 
 void ArchiveFolder::Settle(uint64_t version) {
   settled_ = version;
-  WriteFile(folder_ / kSettledFile, Digits(version)).IgnoreError();
+  WriteDurably(folder_ / kSettledFile, Digits(version)).IgnoreError();
 }
 
 }  // namespace tariff::store

@@ -10,8 +10,7 @@
 
 namespace tariff::store {
 
-// Copies of the store's history entries and models, one file for each key. They are written without a flush,
-// since each has a seal and the store has it too.
+// Copies of the store's history entries and models, one file for each key.
 class ArchiveFolder {
  public:
   // The history may take this much, and so may the models.
@@ -23,6 +22,8 @@ class ArchiveFolder {
   const std::map<std::string, size_t>& keys() const { return sizes_; }
   // Nothing if it is damaged. It is then forgotten.
   std::optional<std::string> Get(const std::string& key);
+  // Reads every file, so that a damaged one does not pass for a copy.
+  void ForgetDamaged();
   // It makes room by dropping older keys of the same kind, and fails if there is none even so.
   bool Put(const std::string& key, const std::string& value);
   void Erase(const std::string& key);

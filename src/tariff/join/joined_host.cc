@@ -62,7 +62,8 @@ Request JoinedHost::Question(bool with_part) const {
   request.set_password(folder_->identity().password());
   request.mutable_sync()->set_digest(DigestOf(registry_));
   request.mutable_sync()->set_wants_seal(part_.seal().empty());
-  if (with_part) *request.mutable_sync()->mutable_part() = part_;
+  // Even an empty part tells it from a host of release 0.6.0.
+  *request.mutable_sync()->mutable_part() = with_part ? part_ : SealedPart();
   return request;
 }
 

@@ -25,6 +25,18 @@ constexpr int kMostChanges = 8;
 // A secret may be newer than this server's registry. The registrar checks it again.
 constexpr uint32_t kSecretsAhead = 4;
 
+// A host of release 0.6.0 neither merges later fields nor reads them back, so its digest is of this much.
+Registry WithoutLaterFields(Registry part) {
+  for (Machine& machine : *part.mutable_machines()) {
+    machine.clear_secrets_replaced();
+    machine.clear_replaces();
+    machine.clear_secret();
+    machine.clear_accepts_loss();
+    machine.clear_settled();
+  }
+  return part;
+}
+
 }  // namespace
 
 JoinPort::JoinPort(Loop& loop, join::MachineFolder& folder, const Authority& authority,
@@ -144,8 +156,12 @@ absl::StatusOr<Answer> JoinPort::Sync(const Request& request) {
   if (request.sync().has_registry()) Learn(request.sync().registry());
   const bool from_server = join::SameKey(request.server_proof(), authority_.ServerProof());
   const std::string sender = join::Sha256(request.password());
-  const Registry registry = from_server ? folder_.registry() : join::PartFor(folder_.registry(), sender);
-  const bool same = join::DigestOf(registry) == request.sync().digest();
+  Registry registry = from_server ? folder_.registry() : join::PartFor(folder_.registry(), sender);
+  bool same = join::DigestOf(registry) == request.sync().digest();
+  if (!same && !from_server && !request.sync().has_part()) {
+    registry = WithoutLaterFields(std::move(registry));
+    same = join::DigestOf(registry) == request.sync().digest();
+  }
   Answer answer;
   if (!same || request.sync().wants_seal()) *answer.mutable_registry() = registry;
   if (from_server) {

@@ -514,6 +514,36 @@ TEST(Voters, TheOnlyVoterRestartsBesideADeadServerOnceItHearsAHost) {
   EXPECT_TRUE(fleet.Settle());
 }
 
+TEST(Voters, TheOnlyVoterGoesOnOnceEachHostThatItKnewIsReplaced) {
+  Registry registry;
+  Machine& server = *registry.add_machines();
+  server.set_kind(Machine::SERVER);
+  server.set_id("s");
+  server.set_address("s.test:7470");
+  server.set_votes(true);
+  const auto admit = [&](const std::string& name, const std::string& id) {
+    Machine host;
+    host.set_id(id);
+    host.set_name(name);
+    host.set_hardware("cpu");
+    EXPECT_TRUE(Admit(host, /*replace=*/true, registry).ok());
+  };
+  admit("a", "1");
+  admit("b", "2");
+  Standing standing("s", registry, Mark::kCurrent);
+  standing.OnListened();
+  admit("a", "3");
+  admit("new", "4");
+  for (const char* id : {"3", "4"}) standing.OnHost(id);
+  EXPECT_FALSE(standing.Judge(registry).answers_operators);
+  wire::joining::Request::Revoke request;
+  request.set_name("b");
+  ASSERT_TRUE(Revoke(request, registry).ok());
+  EXPECT_FALSE(standing.Judge(registry).answers_operators);
+  admit("b", "5");
+  EXPECT_TRUE(standing.Judge(registry).answers_operators);
+}
+
 TEST(Voters, OneReplacementWithoutAMajorityGoesOnAndTwoWait) {
   for (const size_t lost : {1, 2}) {
     Fleet fleet = Grown();

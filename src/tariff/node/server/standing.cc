@@ -62,7 +62,17 @@ bool Standing::HearsConfirmedServer() const {
 
 bool Standing::FindsWitness(const Registry& registry) const {
   if (HearsConfirmedServer()) return true;
-  return listened_ && (known_hosts_.empty() ? Unheard(join::Servers(registry)).empty() : heard_host_);
+  return listened_ && (heard_host_ || (known_hosts_.empty() && Unheard(join::Servers(registry)).empty()));
+}
+
+// A revocation alone does not count, since it would end the wait without a word about the loss.
+void Standing::ForgetReplacedHosts(const Registry& registry) {
+  for (const Machine& host : registry.machines()) {
+    if (host.revoked() && known_hosts_.contains(host.id()) &&
+        join::FindByName(registry, Machine::HOST, host.name()) != nullptr) {
+      known_hosts_.erase(host.id());
+    }
+  }
 }
 
 bool Standing::InDoubt(const Machine& voter, const Registry& registry) const {
@@ -121,13 +131,16 @@ std::string Standing::WhyUnconfirmed(const Registry& registry) const {
   return absl::StrCat(
       "has restarted, and cannot tell whether its disk has gone back. It does not hear ",
       known_hosts_.empty() ? join::Describe(Unheard(join::Servers(registry))) : "any of its hosts",
-      ", so it answers no operator. Start one, or run ", kRecoverCommand, " on a server");
+      ", so it answers no operator. Start one",
+      known_hosts_.empty() ? "" : " that had joined before the restart, from its folder", ", or run ",
+      kRecoverCommand, " on a server");
 }
 
 Standing::Verdict Standing::Judge(const Registry& registry) {
   const Machine* own = join::FindById(registry, id_);
   const bool votes = own != nullptr && own->votes();
   if (IsOld(mark_) && !votes && HearsConfirmedServer()) mark_ = Mark::kBlank;
+  if (!confirmed_) ForgetReplacedHosts(registry);
   confirmed_ = confirmed_ || (!IsOld(mark_) && FindsWitness(registry));
   Verdict verdict;
   verdict.runs_roles = MayRun(registry);

@@ -33,7 +33,7 @@ inline bool IsOld(Mark mark) { return mark == Mark::kBehind || mark == Mark::kCo
 // A snapshot of a whole disk has no sign of age. Three voters wait for each other, but one or two could go on
 // without later ones. So after a restart they are *unconfirmed*, and answer no operator, until a machine that
 // they knew shows that it knows of no other voters. That is a host, or a server that is itself confirmed. In
-// a fleet without hosts, it is enough to hear every server.
+// a fleet without hosts, or whose hosts have all been replaced since, it is enough to hear every server.
 class Standing {
  public:
   struct Verdict {
@@ -75,6 +75,7 @@ class Standing {
  private:
   bool HearsConfirmedServer() const;
   bool FindsWitness(const join::Registry& registry) const;
+  void ForgetReplacedHosts(const join::Registry& registry);
   std::vector<join::Machine> Unheard(std::vector<join::Machine> servers) const;
   bool InDoubt(const join::Machine& voter, const join::Registry& registry) const;
   bool MayRecover(const join::Registry& registry) const;

@@ -165,6 +165,33 @@ def test_without_a_majority_changes_are_refused_until_lost_servers_are_replaced(
     await_change(fleet, "b", 2700)
 
 
+def test_recover_ends_the_wait_for_a_folder_that_was_lost_in_a_power_cut(fleet: Servers) -> None:
+    await_change(fleet, "a", 2900)
+    fleet.kill("a", "b", "c")
+    shutil.rmtree(fleet.folder / "c")
+    for name in "a", "b":
+        fleet.restart(name)
+    fleet.join("c", "a", "--replace")
+    wait_for(lambda: "folder was lost" in fleet.run("a", "machines", "recover").stdout, "the wait")
+    fleet.tariff("a", "machines", "recover", "--accept-loss", "--timeout", 60)
+    assert "deadline_ms = 2900" in fleet.tariff("a", "policy", "show", "--timeout", 60)
+    await_change(fleet, "a", 2800)
+    wait_for(lambda: "no server waits" in fleet.run("a", "machines", "recover").stderr, "the wait's end")
+
+
+def test_a_power_cut_just_after_a_spare_has_revoked_a_voter_needs_no_operator(fleet: Servers) -> None:
+    fleet.join("d", "a")
+    fleet.await_log("d")
+    fleet.kill("c")
+    fleet.tariff("d", "machines", "revoke", "server", "c", "--timeout", 60)
+    fleet.kill("a", "b", "d")
+    knows = [name for name in "abd" if "revoked" in fleet.tariff(name, "machines", "list")]
+    assert "d" in knows and len(knows) > 1
+    for name in "abd":
+        fleet.restart(name)
+    await_change(fleet, "a", 2900)
+
+
 @pytest.mark.parametrize("fleet", [CAPPED], indirect=True, ids=["capped"])
 def test_a_revoked_server_stops_and_a_fourth_takes_its_vote(fleet: Servers) -> None:
     fleet.join("d", "c")

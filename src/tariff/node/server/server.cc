@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <chrono>
 #include <csignal>
 #include <cstdlib>
@@ -30,6 +31,7 @@ using join::Port;
 
 constexpr Duration kFollowPeriod = std::chrono::milliseconds(200);
 constexpr Duration kStorePeriod = std::chrono::seconds(1);
+constexpr Duration kPassTimeout = std::chrono::seconds(15);
 
 void WarnUnless(const absl::Status& done) {
   if (!done.ok()) WarnRarely(std::string(done.message()));
@@ -121,9 +123,36 @@ class Server {
     // To revoke the server that it waits to hear would end the wait without a word about the loss.
     absl::Status done =
         request.revoke().kind() == Machine::SERVER ? CheckMayRevokeServer() : absl::OkStatus();
-    if (done.ok()) done = registrar_.Revoke(request.revoke());
+    if (done.ok()) done = IsForVoters(request) ? PassToVoter(request) : registrar_.Revoke(request.revoke());
     if (!done.ok()) return done;
-    return join::Answer();
+    join::Answer answer;
+    *answer.mutable_registry() = folder_.registry();
+    return answer;
+  }
+
+  // A voter must be the first to save a change of voters. If all of them heard of it only after a restart,
+  // they would take their folders for old ones. No request is passed on twice.
+  bool IsForVoters(const join::Request& request) const {
+    if (request.revoke().kind() != Machine::SERVER || request.password() != folder_.identity().password())
+      return false;
+    const std::vector<Machine> voters = join::Voters(folder_.registry());
+    const auto votes = [&](const std::string& name) {
+      return std::ranges::count(voters, name, &Machine::name) > 0;
+    };
+    return voters.size() > 1 && votes(request.revoke().name()) && !votes(folder_.identity().machine().name());
+  }
+
+  // Each of the other voters must run for this, so any will do.
+  absl::Status PassToVoter(const join::Request& request) {
+    const std::vector<Machine> voters = join::Voters(folder_.registry());
+    const Machine& voter = voters.front().name() == request.revoke().name() ? voters.back() : voters.front();
+    const absl::StatusOr<TlsPtr> trust = Tls::Anonymous(folder_.certs(), "ca");
+    const absl::StatusOr<join::Answer> answer =
+        trust.ok() ? join::CallAndWait(voter.address(), *trust, request, kPassTimeout) : trust.status();
+    if (!answer.ok()) return answer.status();
+    WarnUnless(standing_.Learn(answer->registry()));
+    WarnUnless(folder_.Flush());
+    return absl::OkStatus();
   }
 
   absl::Status CheckMayRevokeServer() const {
@@ -140,6 +169,7 @@ class Server {
     if (unseated.empty() && own != nullptr && own->votes() &&
         (!roles_ || roles_->store_report().phase() == store::Report::STARTING))
       return absl::UnavailableError("the store's member is starting");
+    if (roles_) roles_->AcceptLoss();
     join::Answer answer;
     for (const Machine& voter : unseated) answer.add_notes(join::Describe(voter) + " is revoked");
     return answer;
@@ -218,6 +248,12 @@ class Server {
       return absl::StrCat("the store waits for ", join::Describe(unseated),
                           ", which got a vote but may never have used it. Start each, or run ",
                           kRecoverCommand, " on a server, which revokes them");
+    }
+    if (roles_ && roles_->AwaitsEmptyFolder()) {
+      return absl::StrCat(join::Describe(folder_.identity().machine()),
+                          " waits, since a voter's folder was lost while the others were down, and may have "
+                          "held a change that they lack. If no newer folder is left, run ",
+                          kRecoverCommand, " on a server");
     }
     const std::string note = roles_ && !verdict.may_recover ? roles_->store_report().note() : "";
     return absl::StrContains(note, "tariff store recover") ? "the store waits: " + note : "";

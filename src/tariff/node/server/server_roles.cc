@@ -5,16 +5,19 @@
 #include <algorithm>
 #include <chrono>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "tariff/net/errands.h"
 #include "tariff/net/log.h"
 #include "tariff/node/daemons/coordinator.h"
 #include "tariff/node/daemons/router.h"
+#include "tariff/node/operator.h"
 #include "tariff/node/server/admission.h"
 #include "tariff/node/server/departure.h"
 #include "tariff/node/shortage.h"
 #include "tariff/store/guard/operations.h"
+#include "tariff/store/last_version.h"
 
 namespace tariff::server {
 namespace {
@@ -31,6 +34,10 @@ constexpr Duration kAfterStoreFailure = 1s;
 constexpr Duration kWatchPeriod = 20ms;
 // Coordinators restart this far apart, so that one always recalls what the matchers hold of a cap.
 constexpr Duration kRestartTurn = 3s;
+constexpr Duration kLookPeriod = 1s;
+constexpr Duration kLookTimeout = 500ms;
+// A new voter's folder is empty too, until it has caught up.
+constexpr Duration kTimeToCatchUp = 3s;
 
 }  // namespace
 
@@ -66,6 +73,13 @@ bool ServerRoles::ready() const {
   return matcher_serves_ && (!store_ || (coordinator_ && coordinator_->ready()));
 }
 
+void ServerRoles::AcceptLoss() {
+  if (began_empty_ && look_at_coordinator_at_ != kNever && !std::exchange(accepts_loss_, true))
+    coordinator_.reset();
+}
+
+bool ServerRoles::AwaitsEmptyFolder() const { return held_up_since_ <= Now() - kTimeToCatchUp; }
+
 std::string ServerRoles::Own(Port port) const {
   return join::AddressOf(folder_.identity().machine().address(), port);
 }
@@ -93,6 +107,7 @@ void ServerRoles::Follow(const Registry& registry, bool may_recover) {
   if (own->votes()) {
     FollowWithStore(registry, may_recover);
     FollowWithCoordinator(registry);
+    LookAtCoordinator();
   }
   if (!router_) StartRouters(registry.region());
 }
@@ -190,6 +205,20 @@ void ServerRoles::LookAtStore(const Registry& registry, bool may_recover) {
   }
 }
 
+void ServerRoles::LookAtCoordinator() {
+  if (Now() < look_at_coordinator_at_ || !store_report_.quorum() || !coordinator_->ready()) return;
+  look_at_coordinator_at_ = Now() + kLookPeriod;
+  const absl::StatusOr<TlsPtr> tls = Tls::Load(folder_.certs(), "operator");
+  const absl::StatusOr<wire::FleetStatus> status =
+      tls.ok() ? Operator({{Own(Port::kCoordinator)}, *tls, "", kLookTimeout}).Status() : tls.status();
+  if (!status.ok()) return;
+  const bool held_up = absl::StrContains(status->majority_awaits(), "was empty, and may have held a change");
+  held_up_since_ = held_up ? std::min(held_up_since_, Now()) : kNever;
+  if (status->version() != 0 && status->reaches_store() && !status->hears_too_few() &&
+      !status->store_behind())
+    look_at_coordinator_at_ = kNever;
+}
+
 void ServerRoles::FollowWithCoordinator(const Registry& registry) {
   if (!coordinator_) return StartCoordinator(registry);
   const Addresses peers = join::AddressesOf(join::Voters(registry), Port::kCoordinator);
@@ -221,6 +250,11 @@ void ServerRoles::StartCoordinator(const Registry& registry) {
   coordinator.listen = Own(Port::kCoordinator);
   coordinator.store = {join::AddressesOf(voters, Port::kStore), folder_.certs(), ""};
   coordinator.data = folder_.path() / "coordinator";
+  const auto disk = store::LastVersion::Open(coordinator.data, coordinator.role.name, coordinator.store);
+  const absl::StatusOr<SnapshotPtr> last = disk.ok() ? disk->LoadLast() : disk.status();
+  began_empty_ = last.ok() && *last == nullptr;
+  look_at_coordinator_at_ = Now();
+  held_up_since_ = kNever;
   std::error_code ignored;
   if (std::filesystem::exists(folder_.path() / kFirstPolicyFile, ignored))
     coordinator.policy = folder_.path() / kFirstPolicyFile;

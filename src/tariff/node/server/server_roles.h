@@ -44,6 +44,11 @@ class ServerRoles {
   // Until the next Follow, the server takes no change and confirms no version.
   void StopCoordinator() { coordinator_.reset(); }
 
+  // An operator gives up what its coordinator's folder held, if that was empty and the fleet waits for it.
+  void AcceptLoss();
+  // Whether its coordinator, since it started, is held up by a folder that was empty.
+  bool AwaitsEmptyFolder() const;
+
   bool ready() const;
   // The last report of its store member, for the voters that it follows. It is not renewed once the store is
   // in service.
@@ -59,6 +64,7 @@ class ServerRoles {
   void FollowWithCoordinator(const join::Registry& registry);
   void StartCoordinator(const join::Registry& registry);
   void LookAtStore(const join::Registry& registry, bool may_recover);
+  void LookAtCoordinator();
 
   join::MachineFolder& folder_;
   const ServerOptions options_;
@@ -82,6 +88,10 @@ class ServerRoles {
   bool provisional_ = false;
   bool accepts_loss_ = false;
   Addresses peers_;
+  // Of the coordinator's present run. It is looked at until it can take changes.
+  bool began_empty_ = false;
+  Time look_at_coordinator_at_ = kNever;
+  Time held_up_since_ = kNever;
   std::unique_ptr<NodeThread> coordinator_;
   // The router itself is ready only with a host, and hosts may be waiting for the server to be.
   std::atomic<bool> matcher_serves_ = false;

@@ -31,12 +31,13 @@ A snapshot of a whole disk has no sign of age. With three voters the store waits
 ## Wrong guesses
 
 - Only voters had a mark at first. A copy from before a server voted then passed for a new member, and was in no doubt.
-- The model showed that two voters which both lose power before they save a revocation look like two snapshots. The server that revokes saves it at once, so only a revocation through a server without a vote leaves that window.
+- The model showed that two voters which both lose power before they save a revocation look like two snapshots. The server that revokes saves it at once, and the window of a server without a vote seemed too short to matter. A check hit it, so such a server now passes the revocation to a voter.
 - The recovery after a revocation first needed only one folder that is not in doubt. The model lost changes in 7 of 10,000 seeds, since the revoked voter can still acknowledge one with either of the others. With neither a copy, none of those seeds does.
 - A lone snapshot that restarts its store can outrank the real log by its generation. The coordinators' folders then refill the store, so no change is lost.
 
 ## What is left
 
 - A snapshot that knows no host, or hears only hosts that missed the growth, passes for a reboot. So does one from a time with the same voters.
+- A copy passes for current if it is written over the files of its original, which keeps the mark's time of creation, or if it has no mark, as on three voters of 0.6.0. To doubt every folder without a mark would stop a fleet that is upgraded across a power cut.
 - Every server has the authority's keys, so a revocation cannot shut out a thief. Replacing the authority would need new certificates for every machine and caller, and was not built.
 - `host.secret` can replace a running host. A server cannot tell that from a hung host that must be replaced.

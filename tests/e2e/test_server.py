@@ -397,6 +397,20 @@ def test_a_snapshot_from_before_any_machine_joined_takes_no_change(fleet: Server
     promise("deadline_ms = 3000" not in fleet.run("a", "policy", "show").stdout, "the change is lost")
 
 
+@known_bug("a file that is written over keeps its time of creation")
+def test_a_copy_that_is_written_over_its_original_waits_for_the_operator(fleet: Servers) -> None:
+    fleet.found("a")
+    wait_for(lambda: fleet.change("a", 2900).returncode == 0, "a change")
+    # The mark alone decides whether the folder is a copy.
+    mark = (fleet.folder / "a/sole-voter").read_bytes()
+    assert fleet.change("a", 2800, "--timeout", 60).returncode == 0
+    fleet.kill("a")
+    (fleet.folder / "a/sole-voter").write_bytes(mark)
+    fleet.restart("a")
+    wait_for(lambda: "--accept-loss" in fleet.log("a") or "ready\n" in fleet.log("a"), "its verdict")
+    promise("--accept-loss" in fleet.log("a"), "the copy passes for current")
+
+
 def test_a_policy_keeps_the_one_region_that_machines_join(fleet: Servers) -> None:
     fleet.found("a")
     first = fleet.policy.read_text()

@@ -20,6 +20,9 @@ A probe's success lasts ten times as long as the quickest probe took, and 5 ms a
 
 A call may wait in a master's backlog for a new worker. With probes only before calls, five kills of a worker under load still gave 2 loading answers of 298. So an answer that comes later than expected waits for a fresh probe too, and is dropped if that is answered with an error. Thirty more kills then gave 1 of about 1,400. To do so for every answer would double the probes, and lose the calls of a service that fails its health path as it drains.
 
+That still lost a [draining service's](bugs/a-draining-service-lost-its-responses.md) slower calls. A backlog is served in order, so a call that outlasts a success is now followed by a probe. If that is answered within about 10 ms, with any status, the call waited for no new worker, and needs no probe afterwards.
+A probe only once the call is overdue would be cheaper, but would miss every restart that is shorter than a call. To ask the kernel whether the call was accepted would work only on one machine, and not through a proxy.
+
 A look-up lasts 100 ms. A call waits for the next for 20 ms at most, and not at all while the name server is slower than that. A look-up that fails changes nothing.
 
 On the host's own machine, the kernel also says which socket listens, and whose it is. That lasts 1 ms. A new socket is probed anew, and one of a user who is not trusted gets no call.
@@ -27,5 +30,6 @@ On the host's own machine, the kernel also says which socket listens, and whose 
 ## What it cannot see
 
 - A restart on another machine, or behind a master, that is complete within one success's life.
-- A call that waited in a master's backlog for a new worker, if it still ended as soon as expected.
+- A call that waited in a master's backlog for a new worker, if it still ended as soon as expected, or the restart took under about 15 ms.
+- Whether a service with no worker to spare drains or has restarted. Its delayed response is dropped.
 - One loading worker among several behind one port, if the probe reaches another.

@@ -12,4 +12,9 @@ To refuse all such bodies would be sound, but would stop every small service on 
 
 **Cost.** A second connection for each response without framing. That one leaves a port in `TIME_WAIT`, which by Linux's defaults bounds such a service on another machine to about 470 calls a second.
 
-**Tests.** `ServiceConnectionTest.ABodyThatEndsAtTheClose*`, and the exact requests in `ServiceRequest.*`. `KnownBugOfServices.*` is expected to fail.
+**What the fix broke,** as an independent, model-run review found:
+- An empty body of a JSON type counted as half, so `http.server`'s 404s failed, and such a health path never succeeded. Now only a call's empty 200 does, since a handler that throws after its head gives just that.
+- A service that closed its port and then finished its calls lost their responses. A whole JSON object or list now needs no second connection. Other text still does, since a death looks the same.
+- An HTTP/1.1 service that states no length, and closed only when asked, now hangs, as it does for curl. That stays: to ask is what hid Jetty's crashes.
+
+**Tests.** `ServiceConnectionTest.ABodyThatEndsAtTheClose*`, `*.AnEmptyBody*`, `*.WholeJsonCounts*`, and the exact requests in `ServiceRequest.*`. `KnownBugOfServices.*` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** The host replaces `Host`, and left `Location` alone.
 
-**Fix.** A `Location` or `Content-Location` on the replica's address becomes relative.
+**Fix.** A `Location` or `Content-Location` on the replica's address becomes relative. At first so did `https://NAME/` from a service at port 80, which would send a caller round in a loop, as a model-run review noted. That now stays, unless a proxy's header told the service that the caller used TLS.
 
-**Tests.** `ServiceConnectionTest.ARedirectTo*`.
+**Tests.** `ServiceConnectionTest.ARedirect*`.

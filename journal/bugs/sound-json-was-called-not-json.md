@@ -9,3 +9,5 @@
 **Fix.** It reads a copy in which such values are replaced by others of the same length. A compressed body is still refused, now with its true cause.
 
 **Tests.** `JsonField.SkipsValues*`.
+
+The first fix also let malformed numbers pass if they were huge, such as `01e999`. The fuzzer had been loosened to skip any body that its parser rejects. Once it forgave only those two kinds of value, it found this in seconds. `JsonField.RefusesABody*` has the case.

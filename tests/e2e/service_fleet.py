@@ -93,6 +93,10 @@ class Replica:
         self._server = ThreadingHTTPServer(self.address, Handler)
         threading.Thread(target=self._server.serve_forever, args=(0.02,), daemon=True).start()
 
+    def use_one_worker(self) -> None:
+        """Later connections then wait in the backlog, as they do for a worker that is restarting."""
+        self._server.process_request = self._server.process_request_thread
+
     def stop(self) -> None:
         self._server.shutdown()
         self._server.server_close()

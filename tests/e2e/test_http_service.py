@@ -20,6 +20,7 @@ from name_servers import isolated
 from service_fleet import POLICY, Replica, ServiceFleet
 
 VALUABLE = {"X_Tariff_Value": 1000}
+ONE_WORKER_DRAINS = known_bug("a lone worker that drains looks like one that has restarted", certain=False)
 
 
 @pytest.fixture
@@ -167,6 +168,7 @@ def test_the_depth_goes_in_a_json_field_once_the_service_is_ready(new_fleet):
         time.sleep(1)
         return 200
 
+    replica.use_one_worker()
     replica.status_for = lambda call: restart_under_the_call(call) if call.path == "/loading" else 200
     assert new_fleet.ask("/loading", b"{}", X_Tariff_Value=0).status == 503 and new_fleet.calls("/loading")
     replica.status_for = lambda call: 200
@@ -178,6 +180,29 @@ def test_the_depth_goes_in_a_json_field_once_the_service_is_ready(new_fleet):
     wait_for(lambda: "--depth-values" in apply(100, 150, "--dry-run").stderr, "the baseline's rejection")
     assert apply(1000, 1200).returncode == 0
     new_fleet.await_log("host0", "an entry of --depth-values for full")
+
+
+@pytest.mark.parametrize("one_worker", [False, pytest.param(True, marks=ONE_WORKER_DRAINS)])
+def test_a_slow_call_keeps_its_response_while_its_service_drains(new_fleet, one_worker):
+    new_fleet.start_routers()
+    replica = new_fleet.add_replica("--depth-query", "depth", "--health-path", "/up")
+    if one_worker:
+        replica.use_one_worker()
+
+    def drain_under_the_call(call):
+        replica.status_for = lambda call: 503 if call.path == "/up" else 200
+        time.sleep(0.5)
+        return 200
+
+    def is_answered():
+        replica.status_for = lambda call: drain_under_the_call(call) if call.path.startswith("/last") else 200
+        # These keep the host's estimate of a call low.
+        for _ in range(20):
+            new_fleet.await_depth("quick", X_Tariff_Value=0)
+        return new_fleet.ask("/last", X_Tariff_Value=0).status == 200
+
+    # On a busy machine, the probe that follows a call may be too slow to vouch for it.
+    promise(any(is_answered() for _ in range(1 if one_worker else 30)), "a whole response is passed on")
 
 
 @isolated

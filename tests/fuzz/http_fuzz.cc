@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "absl/strings/str_replace.h"
 #include "tariff/net/http_api.h"
 #include "tariff/service/service_request.h"
 
@@ -38,6 +39,29 @@ std::optional<std::string> Packed(std::string_view input, size_t piece) {
   return std::nullopt;
 }
 
+// Finds the first number that is beyond a double.
+struct OverflowFinder : nlohmann::detail::json_sax_acceptor<nlohmann::json> {
+  bool parse_error(size_t position, const std::string& token, const nlohmann::json::exception& error) {
+    constexpr int kNumberOverflow = 406;
+    Require(error.id == kNumberOverflow);
+    start = position - token.size();
+    size = token.size();
+    return false;
+  }
+
+  size_t start = 0;
+  size_t size = 0;
+};
+
+// The parser takes no half of a surrogate pair, and no number beyond a double, though both are JSON and pass
+// the host. Any other fault is a failure.
+nlohmann::json ParseLeniently(std::string json) {
+  absl::StrReplaceAll({{"\\ud", "\\ue"}, {"\\uD", "\\ue"}}, &json);
+  for (OverflowFinder found; !nlohmann::json::sax_parse(json, &found);)
+    json.replace(found.start, found.size, " 0 ");
+  return nlohmann::json::parse(json);
+}
+
 void CheckSent(const service::Service& service, const std::string& payload) {
   v1::RankRequest request;
   request.set_payload(payload);
@@ -57,10 +81,7 @@ void CheckSent(const service::Service& service, const std::string& payload) {
   if (service.place == service::Service::Place::kQuery) Require(reader.head().target.ends_with("d=400"));
   if (service.place == service::Service::Place::kHeader) Require(reader.head().Find("d") == "400");
   if (service.place != service::Service::Place::kField) return;
-  // This parser takes no half of a surrogate pair, and no number beyond a double. Both pass the host.
-  nlohmann::json json = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
-  const size_t start = payload.find("\r\n\r\n");
-  Require(json.is_discarded() ? !nlohmann::json::accept(payload.substr(start)) : json["a"]["b"] == 400);
+  Require(ParseLeniently(body)["a"]["b"] == 400);
 }
 
 }  // namespace

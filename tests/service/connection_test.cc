@@ -143,6 +143,47 @@ TEST_F(ServiceConnectionTest, ABodyThatEndsAtTheCloseIsWholeOnlyIfItsServiceLive
   EXPECT_EQ(Call(), "ABORTED");
 }
 
+TEST_F(ServiceConnectionTest, WholeJsonCountsThoughItsServiceHasClosedItsPort) {
+  const std::string whole = "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n{\"best\": []}\n";
+  replies_ = {{.bytes = whole, .closes = true, .dies = true}};
+  EXPECT_EQ(Call(), whole);
+}
+
+TEST_F(ServiceConnectionTest, ANumberDoesNotShowThatItIsWhole) {
+  replies_ = {{"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n12", true, true}};
+  EXPECT_EQ(Call(), "ABORTED");
+}
+
+TEST_F(ServiceConnectionTest, AnEmptyBodyIsHalfOfJsonOnlyInACalls200) {
+  const std::string missing = "HTTP/1.1 404 No\r\nContent-Type: application/json\r\n\r\n";
+  const std::string ok = "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n";
+  replies_ = {{missing, true}, {ok, true}, {ok, true}};
+  EXPECT_EQ(Call(), missing);
+  EXPECT_EQ(Call({.is_probe = true}), ok);
+  EXPECT_EQ(Call(), "ABORTED");
+}
+
+TEST_F(ServiceConnectionTest, ARedirectFromPort80ToTlsStaysUnlessTheCallerUsedTls) {
+  std::optional<ServiceConnection::Response> last;
+  const auto keep = [&](Time /*now*/, const auto& response) { last = response.value(); };
+  ServiceConnection finder(loop_, listener_->address(), keep);
+  finder.Call({});
+  ASSERT_TRUE(RunUntil([&] { return last.has_value(); }));
+  const std::optional<Endpoint> endpoint = last.value_or(ServiceConnection::Response{}).from;
+  ServiceConnection named(loop_, "service.test:80", keep);
+  const auto passes = [&](const char* field, const char* sent, const char* passed) {
+    last.reset();
+    replies_ = {{absl::StrCat("HTTP/1.1 308 Moved\r\nLocation: ", sent, "\r\nContent-Length: 0\r\n\r\n")}};
+    named.Call({.to = endpoint, .bytes = absl::StrCat("GET / HTTP/1.1\r\n", field, "\r\n")});
+    EXPECT_TRUE(RunUntil([&] { return last.has_value(); }));
+    EXPECT_EQ(last.value_or(ServiceConnection::Response{}).packed,
+              absl::StrCat("HTTP/1.1 308 Moved\r\nLocation: ", passed, "\r\n\r\n"));
+  };
+  passes("", "http://service.test/a", "/a");
+  passes("", "https://service.test/a", "https://service.test/a");
+  passes("X-Forwarded-Proto: https\r\n", "https://service.test/a", "/a");
+}
+
 TEST_F(ServiceConnectionTest, ARedirectToTheServicesOwnAddressBecomesRelative) {
   const std::string own = "http://" + listener_->address();
   const std::vector<std::pair<std::string, std::string>> cases = {{own + "/a/?b", "/a/?b"},

@@ -65,15 +65,36 @@ TEST(ServiceRequest, NoFrameworkFindsTheCallersDepthInAQueryACookieOrAForm) {
   const char* form = "application/x-www-form-urlencoded; charset=UTF-8";
   EXPECT_THAT(post(form, "q=a+b&top_k=9&&r"), EndsWith("Content-Length: 8\r\n\r\nq=a+b&&r"));
   EXPECT_THAT(post(form, R"({"q": "a&b;c"})"), EndsWith(R"({"q": "a&b;c"})"));
-  EXPECT_THAT(post(form, R"({"q": "a&top_k=9"})"), HasSubstr("leave it out"));
+  EXPECT_THAT(post(form, R"({"q": "a&top_k=9;top_k=9"})"),
+              EndsWith(R"({"q": "a\u0026top_k=9\u003btop_k=9"})"));
+  EXPECT_THAT(post(form, "<q>a&top_k=9</q>"), HasSubstr("leave it out"));
   EXPECT_THAT(post("text/plain", "q&top_k=9"), EndsWith("q&top_k=9"));
   const char* parts = "multipart/form-data; boundary=x";
   EXPECT_THAT(post(parts, "--x\r\nContent-Disposition: form-data; name=\"top_k\"\r\n\r\n9\r\n--x--"),
               HasSubstr("leave it out"));
   EXPECT_THAT(post(parts, "--x\r\nContent-Disposition: form-data; name=f; filename=top_k\r\n\r\n9\r\n--x--"),
               EndsWith("--x--"));
-  EXPECT_THAT(Sent({.url = kUrl, .depth_field = "size"}, "POST /?size=9&q=a HTTP/1.1\r\n\r\n{}"),
-              StartsWith("POST /?q=a "));
+  EXPECT_THAT(post(parts, "--x\r\nContent-Disposition: form-data;\r\n a=b;\r\n name=top_k\r\n\r\n9\r\n--x--"),
+              HasSubstr("leave it out"));
+  EXPECT_THAT(post(parts, "--x\r\nContent-Disposition: form-data; name=f\r\n\r\n name=top_k\r\n--x--"),
+              EndsWith("--x--"));
+}
+
+TEST(ServiceRequest, AParameterNamedLikeTheDepthsFieldPassesOrIsRefusedButIsNeverDropped) {
+  const auto ask = [](const char* query, const std::vector<std::string>& values = {}) {
+    return Sent({.url = kUrl, .depth_field = "size", .depth_values = values},
+                absl::StrCat("POST /?", query, " HTTP/1.1\r\n\r\n{}"));
+  };
+  EXPECT_THAT(ask("q=1&size=XL"), StartsWith("POST /?q=1&size=XL "));
+  for (const char* query : {"size=9&q=a", "size=XL&size[]=%39", "q=a;size=9", "size"})
+    EXPECT_THAT(ask(query), HasSubstr("leave it out")) << query;
+  EXPECT_THAT(ask("size=max", {"400=high"}), HasSubstr("leave it out"));
+  EXPECT_THAT(ask("q=max", {"400=high"}), StartsWith("POST /?q=max "));
+}
+
+TEST(ServiceRequest, ACharsetInContentEncodingIsNoCompression) {
+  EXPECT_THAT(Sent({.url = kUrl, .depth_field = "a"}, "POST / HTTP/1.1\r\nContent-Encoding: UTF-8\r\n\r\n{}"),
+              EndsWith(R"({"a":400})"));
 }
 
 TEST(ServiceRanking, ADeeperCallsRedirectReplacesNoAnswer) {
@@ -152,7 +173,7 @@ TEST(JsonField, SkipsValuesThatNoDoubleOrUtf8Holds) {
 TEST(JsonField, RefusesABodyWithNoPlaceForIt) {
   for (const char* json : {"[]", "5", R"({"a":5})", R"({"a":[]})", R"({"a":{"b":{}}})", R"({"a":{"b":[]}})"})
     EXPECT_THAT(Set(json, {"a", "b"}), HasSubstr("in which a.b is absent")) << json;
-  for (const char* json : {"{", R"({"a":{"b":5)", "{} {}", "a=b"})
+  for (const char* json : {"{", R"({"a":{"b":5)", "{} {}", "a=b", R"({"x":01e999})", R"({"x":1.e999})"})
     EXPECT_THAT(Set(json, {"a", "b"}), HasSubstr("not JSON")) << json;
 }
 

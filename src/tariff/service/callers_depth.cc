@@ -8,8 +8,10 @@
 #include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
+#include "tariff/service/json_field.h"
 
 namespace tariff::service {
 namespace {
@@ -38,9 +40,13 @@ bool Sets(absl::string_view pair, std::string_view name) {
 }
 
 bool HasPart(std::string_view multipart, std::string_view name) {
+  bool in_disposition = false;
   for (const absl::string_view line : absl::StrSplit(Absl(multipart), '\n')) {
     const bool folded = absl::StartsWith(line, " ") || absl::StartsWith(line, "\t");
-    if (!folded && !absl::StartsWithIgnoreCase(line, "content-disposition")) continue;
+    in_disposition =
+        (folded && in_disposition) ||
+        absl::StartsWithIgnoreCase(absl::StripLeadingAsciiWhitespace(line), "content-disposition");
+    if (!in_disposition) continue;
     for (const absl::string_view parameter : absl::StrSplit(line, absl::ByAnyChar(":;"))) {
       const std::vector<absl::string_view> words =
           absl::StrSplit(parameter, absl::ByAnyChar("=\"' \t\r"), absl::SkipEmpty());
@@ -75,6 +81,15 @@ std::string FormWithout(std::string_view form, std::string_view name) {
   return kept;
 }
 
+std::vector<std::string> ValuesInForm(std::string_view form, std::string_view name) {
+  std::vector<std::string> values;
+  for (const absl::string_view pair : absl::StrSplit(Absl(form), absl::ByAnyChar("&;"))) {
+    const size_t equals = pair.find('=');
+    if (Sets(pair, name)) values.push_back(equals == pair.npos ? "" : Decoded(pair.substr(equals + 1)));
+  }
+  return values;
+}
+
 std::string CookiesWithout(std::string_view cookies, std::string_view name) {
   const auto is_other = [name](absl::string_view cookie) { return !Sets(cookie, name); };
   return absl::StrJoin(absl::StrSplit(Absl(cookies), ';', is_other), ";");
@@ -96,8 +111,12 @@ absl::StatusOr<std::string> BodyWithout(const HttpHead& head, std::string_view b
   // Other text comes under a form's type too, as curl's JSON does, and must not be cut.
   const bool is_form = std::ranges::all_of(
       body, [](char letter) { return letter != '{' && letter != '"' && letter != '<' && letter != '\0'; });
-  if (kept != body && !is_form) return conflict();
-  return kept;
+  if (kept == body || is_form) return kept;
+  if (!IsWholeJson(body)) return conflict();
+  // JSON has these only in strings, where their escapes mean the same, and split no form.
+  std::string escaped = absl::StrReplaceAll(Absl(body), {{"&", "\\u0026"}, {";", "\\u003b"}});
+  if (Sets(escaped, name)) return conflict();
+  return escaped;
 }
 
 }  // namespace tariff::service

@@ -16,6 +16,16 @@ namespace {
 
 using Json = nlohmann::json;
 
+// `text` begins with a digit. Unlike SimpleAtod, JSON allows no leading zero, and no point without a
+// fraction.
+bool IsNumberBeyondADouble(absl::string_view text) {
+  double number = 0;
+  if (!absl::SimpleAtod(text, &number) || !std::isinf(number)) return false;
+  const size_t point = text.find('.');
+  return !(text[0] == '0' && absl::ascii_isdigit(text[1])) &&
+         (point == text.npos || (point + 1 < text.size() && absl::ascii_isdigit(text[point + 1])));
+}
+
 // The parser rejects half of a surrogate pair, and a number beyond a double, though both are JSON. It only
 // has to skip them, so it reads a copy in which others of the same length stand for them.
 std::string WithTameValues(std::string_view json) {
@@ -29,9 +39,7 @@ std::string WithTameValues(std::string_view json) {
         tame[at + 1] = 'a';
     } else if (!in_text && absl::ascii_isdigit(tame[at])) {
       const size_t size = std::min(tame.find_first_not_of("0123456789.eE+-", at), tame.size()) - at;
-      double number = 0;
-      if (absl::SimpleAtod({&tame[at], size}, &number) && std::isinf(number))
-        tame.replace(at, size, "0." + std::string(size - 2, '0'));
+      if (IsNumberBeyondADouble({&tame[at], size})) tame.replace(at, size, "0." + std::string(size - 2, '0'));
       at += size - 1;
     }
   }
@@ -186,6 +194,11 @@ class Cutter final : public nlohmann::json_sax<Json> {
 absl::StatusOr<std::vector<std::string>> CutAroundField(std::string_view json,
                                                         std::span<const std::string> path) {
   return Cutter(json, path).Cut();
+}
+
+bool IsWholeJson(std::string_view text) {
+  const size_t last = text.find_last_not_of(" \t\r\n");
+  return last != text.npos && (text[last] == '}' || text[last] == ']') && Json::accept(WithTameValues(text));
 }
 
 bool IsCutShort(std::string_view json) try {

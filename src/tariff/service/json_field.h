@@ -20,5 +20,7 @@ absl::StatusOr<std::vector<std::string>> CutAroundField(std::string_view json,
 
 // Whether a text is sound JSON as far as it goes, but ends too soon.
 bool IsCutShort(std::string_view json);
+// Whether a text is one whole JSON object or list. A number would not show its end.
+bool IsWholeJson(std::string_view text);
 
 }  // namespace tariff::service

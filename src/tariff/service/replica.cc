@@ -27,7 +27,8 @@ Replica::Replica(Loop& loop, const Service& service, LocalUsers trusted)
     : loop_(loop),
       service_(service),
       trusted_(std::move(trusted)),
-      probes_(loop, service.address, std::bind_front(&Replica::OnProbed, this)) {
+      probes_(loop, service.address, std::bind_front(&Replica::OnProbed, this)),
+      follower_(loop, service.address, std::bind_front(&Replica::OnFollowed, this)) {
   next_probe_.Set(Now());
 }
 
@@ -93,13 +94,29 @@ void Replica::Probe(Time now) {
   if (probed_at_) return;
   probed_at_ = now;
   next_probe_.Cancel();
+  probes_.Call(ProbeRequest(now + kLongestProbe));
+}
+
+ServiceConnection::Request Replica::ProbeRequest(Time until) const {
   const std::string& path = service_.health_path;
   const std::string get = absl::StrCat("GET ", path, " HTTP/1.1\r\nHost: ", service_.authority, "\r\n\r\n");
-  probes_.Call({.to = endpoint_, .bytes = path.empty() ? "" : get, .until = now + kLongestProbe});
+  return {.to = endpoint_, .bytes = path.empty() ? "" : get, .is_probe = true, .until = until};
+}
+
+void Replica::Follow(Time now, Time sent, Time until) {
+  if (followed_at_ || HasTakenUp(sent) || probed_at_.value_or(kLongAgo) > sent) return;
+  followed_at_ = now;
+  follower_.Call(ProbeRequest(until));
+}
+
+void Replica::OnFollowed(Time /*now*/, const absl::StatusOr<ServiceConnection::Response>& response) {
+  const Time sent = std::exchange(followed_at_, std::nullopt).value_or(kLongAgo);
+  if (response.ok()) taken_up_before_ = std::max(taken_up_before_, sent);
 }
 
 void Replica::OnProbed(Time now, const absl::StatusOr<ServiceConnection::Response>& response) {
   const Duration took = now - std::exchange(probed_at_, std::nullopt).value_or(now);
+  if (response.ok()) taken_up_before_ = std::max(taken_up_before_, now - took);
   listener_until_ = kLongAgo;
   absl::Status fit = response.ok() ? CheckListener(now) : response.status();
   denies_ = response.ok() && response->status / 100 != 2;
@@ -109,9 +126,10 @@ void Replica::OnProbed(Time now, const absl::StatusOr<ServiceConnection::Respons
     ready_ = true;
     endpoint_ = response->from;
     quickest_probe_ = std::min(quickest_probe_, took);
-    const Duration trust = std::max(kProbesOfTrust * quickest_probe_, kLeastTrust);
-    ready_until_ = service_.health_path.empty() ? kNever : now + trust;
-    if (ready_until_ != kNever && trust >= kRenewedTrust) next_probe_.Set(ready_until_ - 2 * quickest_probe_);
+    trust_ = std::max(kProbesOfTrust * quickest_probe_, kLeastTrust);
+    ready_until_ = service_.health_path.empty() ? kNever : now + trust_;
+    if (ready_until_ != kNever && trust_ >= kRenewedTrust)
+      next_probe_.Set(ready_until_ - 2 * quickest_probe_);
     return Advance(now);
   }
   ready_until_ = kLongAgo;

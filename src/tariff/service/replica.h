@@ -36,6 +36,15 @@ class Replica {
   // For an error of ServiceConnection.
   void OnFailedCall(Time now, const absl::Status& error);
 
+  // How long a probe's success lasts.
+  Duration trust() const { return trust_; }
+  // Sends a probe after the call that was `sent` then, unless one is under way. It may wait for the call's
+  // worker, so it has no bearing on readiness.
+  void Follow(Time now, Time sent, Time until);
+  // Whether a later probe has been answered, with any status. A backlog is served in order, so the call no
+  // longer waits in it.
+  bool HasTakenUp(Time sent) const { return taken_up_before_ > sent; }
+
  private:
   // Takes the next step for those who wait.
   void Advance(Time now);
@@ -45,6 +54,8 @@ class Replica {
   const absl::Status& CheckListener(Time now);
   void Probe(Time now);
   void OnProbed(Time now, const absl::StatusOr<ServiceConnection::Response>& response);
+  void OnFollowed(Time now, const absl::StatusOr<ServiceConnection::Response>& response);
+  ServiceConnection::Request ProbeRequest(Time until) const;
   void Tell(Time now, const absl::Status& ready);
 
   Loop& loop_;
@@ -71,7 +82,13 @@ class Replica {
   // Of the probe that is under way.
   std::optional<Time> probed_at_;
   Duration quickest_probe_ = Duration::max();
+  Duration trust_{};
   ServiceConnection probes_;
+
+  Time taken_up_before_ = kLongAgo;
+  // Of the follower's probe that is under way.
+  std::optional<Time> followed_at_;
+  ServiceConnection follower_;
 
   Timer next_probe_{loop_, [this](Time now) { Probe(now); }};
   Timer refusal_{loop_, [this](Time now) {

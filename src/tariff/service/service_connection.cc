@@ -20,8 +20,18 @@ void ResetAtClose(int socket) {
   setsockopt(socket, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
 }
 
+// Whether a proxy's header tells the service that the caller used TLS.
+bool StatesTls(std::string_view request) {
+  HttpReader reader(HttpReader::Kind::kRequests);
+  return reader.ReadHead(request).value_or(false) &&
+         std::ranges::any_of(reader.head().fields, [](const HttpHead::Field& field) {
+           return (IsNamed(field.name, "x-forwarded-proto") || IsNamed(field.name, "forwarded")) &&
+                  field.value.find("https") != field.value.npos;
+         });
+}
+
 // A service names itself by the Host that it was sent, which is no address for callers.
-std::string WithoutOrigin(std::string_view url, const std::string& address) {
+std::string WithoutOrigin(std::string_view url, const std::string& address, std::string_view request) {
   const size_t slashes = url.find("//");
   const absl::string_view scheme(url.data(), std::min(slashes, url.size()));
   // It may have been told that the caller used TLS.
@@ -31,8 +41,11 @@ std::string WithoutOrigin(std::string_view url, const std::string& address) {
   const size_t end = std::min(url.find_first_of("/?#", slashes + 2), url.size());
   const std::string authority(url.substr(slashes + 2, end - slashes - 2));
   const std::string own = SocketPath(address) ? "localhost:80" : address;
-  if (!absl::EqualsIgnoreCase(authority, own) && !absl::EqualsIgnoreCase(authority + ":80", own))
-    return std::string(url);
+  // Otherwise https://NAME is port 443, to which a service at port 80 may well send its callers on.
+  const bool own_by_default =
+      absl::EqualsIgnoreCase(authority + ":80", own) &&
+      (!absl::EqualsIgnoreCase(scheme, "https:") || SocketPath(address) || StatesTls(request));
+  if (!absl::EqualsIgnoreCase(authority, own) && !own_by_default) return std::string(url);
   const std::string rest(url.substr(end));
   // A path that begins with two slashes would name another host.
   if (rest.starts_with("//") || rest.starts_with("/\\")) return "/." + rest;
@@ -101,7 +114,7 @@ absl::StatusOr<bool> ServiceConnection::Read(std::string_view& bytes) {
     AppendStatusLine(head.status, head.reason, response_.packed);
     for (const HttpHead::Field& field : head.fields) {
       const bool refers = IsNamed(field.name, "location") || IsNamed(field.name, "content-location");
-      refers ? AppendField(field.name, WithoutOrigin(field.value, address_), response_.packed)
+      refers ? AppendField(field.name, WithoutOrigin(field.value, address_, request_.bytes), response_.packed)
              : AppendField(field.name, field.value, response_.packed);
     }
     AppendLengthLeftOut(head, request_.is_head, response_.packed);
@@ -146,7 +159,11 @@ void ServiceConnection::AskToDrop() {
 
 void ServiceConnection::OnBodyEndedByClose(Time now) {
   const std::string_view packed = response_.packed;
-  if (IsPlainJson(reader_.head()) && IsCutShort(packed.substr(packed.find("\r\n\r\n") + 4)))
+  const std::string_view body = packed.substr(packed.find("\r\n\r\n") + 4);
+  const bool json = IsPlainJson(reader_.head());
+  if (request_.is_probe || (json && IsWholeJson(body))) return Finish(now, absl::OkStatus());
+  // A 200 promises content, so its handler may have thrown just after the head. Other statuses need none.
+  if (json && (body.empty() ? response_.status == 200 : IsCutShort(body)))
     return Finish(now, absl::AbortedError("the service closed the connection in the middle of its JSON"));
   stream_.reset();
   witnessing_ = true;

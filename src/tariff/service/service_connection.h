@@ -15,8 +15,8 @@ namespace tariff::service {
 // to its request, so on a kept connection whatever a service sent late for one caller would pass for the next
 // one's response (journal/http-service-host.md).
 //
-// A body that ends with the connection looks the same when its service dies. So it counts as whole only once
-// the service has shown, on a second connection, that it lives.
+// A body that ends with the connection looks the same when its service dies. So unless it is whole JSON,
+// it counts only once the service has shown, on a second connection, that it lives.
 class ServiceConnection final : Stream::Handler {
  public:
   static constexpr size_t kMaxResponseBytes = 15 << 20;
@@ -33,6 +33,8 @@ class ServiceConnection final : Stream::Handler {
     // If empty, the call only makes a connection, and its status is 200.
     std::string bytes;
     bool is_head = false;
+    // Only the status matters, so a body that ends with the connection is not doubted.
+    bool is_probe = false;
     // The host then closes its sending side, which asks the service to drop the call and close.
     Time cancel_at = kNever;
     // The call is abandoned then.

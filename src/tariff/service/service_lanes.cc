@@ -11,6 +11,8 @@ namespace {
 // Some services close at once and work on. So one that is only slow is given this long after the deadline.
 constexpr Duration kCancelAfter = std::chrono::seconds(2);
 constexpr Duration kQuickestRestart = FromMillis(5);
+// A probe that follows a call may take this much longer than the quickest did.
+constexpr Duration kFollowerSlack = FromMillis(10);
 
 }  // namespace
 
@@ -21,12 +23,15 @@ class ServiceLanes::Lane {
         number_(number),
         connection_(loop, owner.service_.address, std::bind_front(&Lane::OnResponse, this)),
         skip_(loop,
-              [this](Time now) { End(now, absl::InvalidArgumentError("the service has rejected it")); }) {}
+              [this](Time now) { End(now, absl::InvalidArgumentError("the service has rejected it")); }),
+        follow_(loop, [this](Time now) { Follow(now); }),
+        judge_(loop, [this](Time /*now*/) { taken_up_at_once_ = owner_.replica_.HasTakenUp(sent_at_); }) {}
 
   void Run(Time now, Call call) {
     call_ = std::move(call);
     started_ = now;
     took_ = {};
+    taken_up_at_once_ = false;
     if (ranking().rejected()) return skip_.Set(now);
     owner_.replica_.Confirm(now, std::bind_front(&Lane::Send, this));
   }
@@ -39,6 +44,7 @@ class ServiceLanes::Lane {
     if (!ready.ok()) return End(now, ready);
     const Batch& batch = call_.batches.front();
     const ServiceRequest& request = ranking().request();
+    if (!owner_.service_.health_path.empty()) follow_.Set(now + owner_.replica_.trust());
     connection_.Call(
         {.to = owner_.replica_.endpoint(),
          .bytes = request.Write(owner_.service_.ValueFor(batch.end).value_or(""), batch.due - now),
@@ -47,11 +53,19 @@ class ServiceLanes::Lane {
          .until = now + call_.limit + owner_.longest_call_});
   }
 
+  // A service that drains fails its health path as one that loads does, but it took the call up at once.
+  void Follow(Time now) {
+    owner_.replica_.Follow(now, sent_at_, now + call_.limit + owner_.longest_call_);
+    judge_.Set(now + owner_.replica_.trust() / 5 + kFollowerSlack);
+  }
+
   void OnResponse(Time now, absl::StatusOr<ServiceConnection::Response> response) {
+    follow_.Cancel();
+    judge_.Cancel();
     if (!response.ok()) owner_.replica_.OnFailedCall(now, response.status());
     took_ = now - sent_at_;
     // It may have waited in a master's backlog for a new worker, which answers while it loads.
-    const bool delayed = took_ > call_.limit * 2 / 3 + kQuickestRestart;
+    const bool delayed = !taken_up_at_once_ && took_ > call_.limit * 2 / 3 + kQuickestRestart;
     if (!response.ok() || !delayed || owner_.service_.health_path.empty())
       return End(now, std::move(response));
     held_ = *std::move(response);
@@ -85,11 +99,14 @@ class ServiceLanes::Lane {
   const int number_;
   ServiceConnection connection_;
   Timer skip_;
+  Timer follow_;
+  Timer judge_;
   Call call_;
   Time started_;
   // These leave out any wait for the replica's checks, which take no allowance.
   Time sent_at_;
   Duration took_{};
+  bool taken_up_at_once_ = false;
   ServiceConnection::Response held_;
 };
 

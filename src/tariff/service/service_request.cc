@@ -15,17 +15,32 @@ namespace {
 // PHP and Express drop the parameters after so many, and the depth comes last.
 constexpr ptrdiff_t kMostParameters = 1000;
 
+bool IsNoNumber(const std::string& value) {
+  return !value.empty() && std::ranges::none_of(value, absl::ascii_isdigit);
+}
+
+// Rails and Elasticsearch let a parameter override the body's field of that name. Elsewhere it is the
+// caller's data, so it is never taken out. Where depths are numbers, a word is no depth.
+bool MayOverrideField(const Service& service, std::string_view query) {
+  if (service.place != Service::Place::kField || service.names.size() != 1) return false;
+  const std::vector<std::string> values = ValuesInForm(query, service.names.front());
+  const auto is_word = [](const auto& entry) { return !absl::ascii_isdigit(entry.second.front()); };
+  return std::ranges::any_of(service.values, is_word) ? !values.empty()
+                                                      : !std::ranges::all_of(values, IsNoNumber);
+}
+
 // With --depth-query, the target ends in `name=`.
 absl::StatusOr<std::string> TargetUpToValue(const Service& service, std::string_view target) {
   const std::string& name = service.names.front();
   const size_t mark = target.find('?');
-  const std::string path(target.substr(0, mark));
-  const std::string query = mark == target.npos ? "" : FormWithout(target.substr(mark + 1), name);
+  const std::string_view callers = mark == target.npos ? "" : target.substr(mark + 1);
   if (service.place != Service::Place::kQuery) {
-    // Rails and Elasticsearch let a parameter override the body's field of that name.
-    const bool overrides = service.place == Service::Place::kField && service.names.size() == 1;
-    return overrides && mark != target.npos ? absl::StrCat(path, "?", query) : std::string(target);
+    if (!MayOverrideField(service, callers)) return std::string(target);
+    return absl::InvalidArgumentError(absl::StrCat(
+        "the query's '", name, "' may override the JSON field that is for Tariff to set; leave it out"));
   }
+  const std::string path(target.substr(0, mark));
+  const std::string query = FormWithout(callers, name);
   if (std::ranges::count(query, '&') + 1 >= kMostParameters)
     return absl::InvalidArgumentError(
         absl::StrCat("the query has over ", kMostParameters - 1, " parameters"));
@@ -50,9 +65,12 @@ absl::StatusOr<std::vector<std::string>> CutBody(const Service& service, const H
   if (service.place == Service::Place::kField) {
     const std::string where = "the depth goes in the JSON field " + absl::StrJoin(service.names, ".");
     if (body.empty()) return absl::InvalidArgumentError("the request has no body, and " + where);
-    if (!IsNamed(head.Find("content-encoding").value_or("identity"), "identity"))
+    absl::StatusOr<std::vector<std::string>> pieces = CutAroundField(body, service.names);
+    // The header alone proves nothing, since some clients put a charset there.
+    if (!pieces.ok() && !IsNamed(head.Find("content-encoding").value_or("identity"), "identity") &&
+        !IsWholeJson(body))
       return absl::InvalidArgumentError("the body must not be compressed, since " + where);
-    return CutAroundField(body, service.names);
+    return pieces;
   }
   absl::StatusOr<std::string> whole = service.place == Service::Place::kQuery
                                           ? BodyWithout(head, body, service.names.front())

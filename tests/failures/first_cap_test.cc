@@ -40,6 +40,27 @@ TEST(FirstCap, ThatGoesToAMatcherWhichHasJustDiedIsFreedOnceItsHostsAreFound) {
   EXPECT_LE(trial.MostLanes(6s, 14s), 1.05 * kCap);
 }
 
+TEST(FirstCap, IsMadeUpForThoughThePlannerRestartsJustAfterIt) {
+  for (const bool working : {true, false}) {
+    for (const Duration gap : {200ms, 500ms}) {
+      SCOPED_TRACE(testing::Message() << working << " " << gap.count());
+      Reshaping trial(Script(28s, kOneRegion));
+      trial.Until(5s);
+      trial.Partition({working ? trial.WorkingMatcher() : Standby(trial), trial.Find(Kind::kHost),
+                       trial.Find(Kind::kGateway)});
+      trial.Until(9s);
+      trial.Edit(Cap);
+      trial.Until(trial.run().now() + gap);
+      for (const NodeId node : trial.All(Kind::kCoordinator)) {
+        if (trial.run().fleet().Leads(node)) trial.Restart({node});
+      }
+      trial.run().Finish();
+      EXPECT_LE(trial.MostLanes(13s, 28s), 1.05 * kCap);
+      EXPECT_GT(trial.Lanes(24s, 28s), 0.9 * (kCap - 1));
+    }
+  }
+}
+
 // The matcher and one host are dead, or go on spending behind a partition.
 TEST(FirstCap, KeepsOnlyItsSilentHostsLanesForAMatcherThatIsLostWithThePlanner) {
   for (const bool dead : {true, false}) {

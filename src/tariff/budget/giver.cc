@@ -476,7 +476,15 @@ wire::Terms Giver::Renewal(Time now, const Account& account, bool keep) const {
 // runs.
 void Giver::MakeUp(Time now, bool stuck) {
   for (auto& [matcher, account] : accounts_) account.aimed_withheld = {};
-  if (SumSilent(now, {}).beyond <= 0) return;
+  WeightedLanes spent;
+  for (const auto& [region, lanes] : silent_spend_) spent += lanes;
+  // Where the counts cannot all be true, less is called stranded than silent hosts may spend.
+  const double stranded = Stranded(now);
+  // Only under a first cap does the census know that without those same counts.
+  const bool too_little =
+      spent.amount > stranded + kRounding * lanes_ &&
+      std::ranges::any_of(elsewhere_, [](const auto& one) { return one.second.first_cut; });
+  if (SumSilent(now, {}).beyond <= 0 && !too_little) return;
   std::vector<Account*> live;
   std::vector<Claim> claims;
   double baselines = 0;
@@ -488,10 +496,7 @@ void Giver::MakeUp(Time now, bool stuck) {
     live.push_back(&account);
     baselines += claims.emplace_back(Claim{held, std::min(held, kHeadroom * need), held}).least;
   }
-  WeightedLanes spent;
-  for (const auto& [region, lanes] : silent_spend_) spent += lanes;
-  // Where the counts cannot all be true, less is called stranded than silent hosts may spend.
-  const double left = std::max(0.0, lanes_ - std::max(Stranded(now), spent.amount));
+  const double left = std::max(0.0, lanes_ - std::max(stranded, spent.amount));
   const std::vector<double> allowed = Divide(std::max(left, baselines), claims);
   const std::vector<double> with_depth = Divide(left, claims);
   for (size_t m = 0; m < live.size(); ++m) {

@@ -53,7 +53,7 @@ class LongCalls : public SchedulerRig {
 
 TEST_F(LongCalls, ABaselineRunsWithinTheHardLimit) {
   for (const auto& [lanes, allowance, ms] :
-       {std::tuple(1, 1.0, 1200), {1, 1.0, 3000}, {1, 0.9, 850}, {2, 0.9, 2500}, {2, 0.6, 1500}}) {
+       {std::tuple(1, 1.0, 1200), {1, 1.0, 3000}, {1, 0.9, 600}, {2, 0.9, 2500}, {2, 0.6, 1500}}) {
     SCOPED_TRACE(absl::StrCat(lanes, " lanes at ", allowance, ", ", ms, " ms"));
     runs_.clear();
     StartWith(lanes, allowance, {ms});
@@ -70,6 +70,26 @@ TEST_F(LongCalls, OneThatWouldPassTheHardLimitIsRefusedAtOnce) {
   EXPECT_EQ(ServeSlowly(), "OVER_HARD_LIMIT");
   EXPECT_LT(now_ - began, kWindow);
   EXPECT_TRUE(calls_.empty());
+}
+
+TEST_F(LongCalls, OneThatNearlyFillsTheWindowIsNotMadeWithoutRoomToRunOver) {
+  StartWith(1, 0.9, {20, 800});
+  EXPECT_EQ(ServeSlowly(), "20");
+  StartWith(1, 0.9, {850});
+  EXPECT_EQ(ServeSlowly(), "OVER_HARD_LIMIT");
+}
+
+TEST_F(LongCalls, OneThatIsMadeMayRunOverByAnyTime) {
+  for (const auto& [lanes, allowance] : {std::pair(1, 1.0), {2, 0.6}}) {
+    runs_.clear();
+    StartWith(lanes, allowance, {900});
+    EXPECT_EQ(ServeSlowly(), "900");
+    item_us_["search"] = 4000;
+    for (int request = 0; request < 3; ++request) Admit();
+    RunFor(11 * kWindow);
+    EXPECT_GT(runs_.size(), 1);
+    EXPECT_LE(Peak(), kPromisedLimit * lanes * allowance);
+  }
 }
 
 TEST_F(LongCalls, ADepthOfSeveralWindowsIsServed) {

@@ -108,8 +108,10 @@ bool Scheduler::AllBaselinesFit(Time now, const Job& job, bool may_bounce, float
 std::optional<Ledger::Refusal> Scheduler::Misfit(Time now, const Job& job, bool may_bounce) {
   if (job.resumed()) return std::nullopt;
   if (const std::optional<Job::Ready>& ready = job.ready(); ready && job.any_listwise()) {
-    const Compute call = paces_.Fixed(ready->scorer) + ready->item_cost;
-    if (!job.NextIsOptional() && lanes_.NeverFits(now, FromMillis(call.amount), /*optional=*/false)) {
+    const Compute fixed = paces_.Fixed(ready->scorer);
+    const Compute call = fixed + ready->item_cost;
+    if (!job.NextIsOptional() && lanes_.NeverFits(now, FromMillis(fixed.amount),
+                                                  FromMillis(ready->item_cost.amount), /*optional=*/false)) {
       listener_.OnRankerError(
           now,
           absl::ResourceExhaustedError(absl::StrFormat(

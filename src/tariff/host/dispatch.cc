@@ -146,8 +146,8 @@ Time TryRun(Time now, const Workload& work, Job& job) {
 bool AimsTooHigh(Time now, const Workload& work, const Job& job) {
   if (!job.ready() || !job.NextIsOptional()) return false;
   const Job::Ready ready = job.ready().value_or(Job::Ready{});
-  return work.lanes.NeverFits(now, FromMillis((work.paces.Fixed(ready.scorer) + ready.item_cost).amount),
-                              true);
+  return work.lanes.NeverFits(now, FromMillis(work.paces.Fixed(ready.scorer).amount),
+                              FromMillis(ready.item_cost.amount), /*optional=*/true);
 }
 
 // If they wait for longer, one could be late.

@@ -400,19 +400,23 @@ int MeteredLanes::MostPayers(Time now, bool optional) const {
   return std::max(count() - (optional ? PayersFor(now, baseline_room_, count() / 2) : 0), 1);
 }
 
-Duration MeteredLanes::MostRoom(Time now, bool optional) const {
-  return std::min(Times(by_allowance_.longest_run, kNearlyAll * MostPayers(now, optional)), kWindow);
+bool MeteredLanes::LacksMargin(Time now, Duration fixed, Duration item, bool optional) const {
+  const Duration limit = fixed + Times(item, kOverrun);
+  return limit > by_allowance_.longest_run && !Capped(now) &&
+         limit > by_allowance_.longest_run * MostPayers(now, optional);
 }
 
-// However long a call is, it puts no more than a window's length into any window. So one that is too long
-// for the usual margin asks for that much, or else for all the room that there can be.
+bool MeteredLanes::HoldsAnyCall(Time now, bool optional) const {
+  return Times(by_allowance_.longest_run, kNearlyAll * MostPayers(now, optional)) >= kWindow;
+}
+
+// However long a call runs, it puts no more than a window's length into any window. So one that is too long
+// for the usual margin asks for that much. With any less, it could overspend by running over.
 MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
+  if (!LacksMargin(now, wish.fixed, wish.item, wish.optional)) return AskWithin(now, wish);
+  if (!HoldsAnyCall(now, wish.optional)) return {};
   const Duration limit = wish.fixed + Times(wish.item, kOverrun);
-  if (limit <= by_allowance_.longest_run || Capped(now) ||
-      limit <= by_allowance_.longest_run * MostPayers(now, wish.optional))
-    return AskWithin(now, wish);
-  if (NeverFits(now, wish.fixed + wish.item, wish.optional)) return {};
-  const Duration item = Times(MostRoom(now, wish.optional), 1 / kOverrun);
+  const Duration item = Times(kWindow, 1 / kOverrun);
   const Permit permit =
       AskWithin(now, {.items = item, .item = item, .optional = wish.optional, .exact_item = {Millis(item)}});
   return permit ? Permit{permit.lane, permit.start, wish.item, limit, Duration::max(), 1} : permit;
@@ -732,8 +736,8 @@ Duration MeteredLanes::Blocked(Time now, Duration length) {
   length += std::min(Times(length, kOverrun - 1), by_allowance_.spare);
   if (length > RoomBesideHung(now).value_or(length)) return kWindow / 4;
   if (running() > 0) return {};
-  if (!NeverFits(now, length, false) && !Capped(now) && length > by_allowance_.longest_run * count())
-    length = MostRoom(now, false);
+  if (length > by_allowance_.longest_run * count() && !Capped(now) && HoldsAnyCall(now, false))
+    length = kWindow;
   const int payers = PayersFor(now, length, count());
   int lacking = payers;
   absl::InlinedVector<Time, 16> later;

@@ -133,11 +133,11 @@ class MeteredLanes {
   int Width(Time now) const { return std::min(Working(now), by_allowance_.width); }
   bool MayAddOptional(Time now) const { return Busy(now) < Width(now); }
 
-  // Whether a call that cannot be cut below this length must wait for ever. Under a cap the allowance may
-  // yet rise, so there it says no.
-  bool NeverFits(Time now, Duration length, bool optional) const {
-    return length > by_allowance_.longest_run && !Capped(now) &&
-           std::min(length, kWindow) > MostRoom(now, optional);
+  // Whether a call of even one `item` must wait for ever. Under a cap the allowance may yet rise, so there it
+  // says no.
+  bool NeverFits(Time now, Duration fixed, Duration item, bool optional) const {
+    return 2 * (fixed + item) > by_allowance_.longest_run && LacksMargin(now, fixed, item, optional) &&
+           !HoldsAnyCall(now, optional);
   }
   Permit Ask(Time now, const Wish& wish);
   // The call that Ask has just permitted, with no parts yet. Its caller fills it within the permit, and may
@@ -286,8 +286,10 @@ class MeteredLanes {
   int PayersFor(Time now, Duration room, int free) const;
   int SeveralPayersFor(Time now, Duration room, int free) const;
   bool Capped(Time now) const { return lapse_ < now + 2 * longest_lease_; }
-  // The most room that rested lanes could give a call together, or that any call could need.
-  Duration MostRoom(Time now, bool optional) const;
+  // Whether, without a cap, rested lanes together cannot give the call the usual room to run over.
+  bool LacksMargin(Time now, Duration fixed, Duration item, bool optional) const;
+  // Whether they can pay for a lane that never rests.
+  bool HoldsAnyCall(Time now, bool optional) const;
   int MostPayers(Time now, bool optional) const;
   // For a wish that the windows can hold, with room to run over.
   Permit AskWithin(Time now, const Wish& wish);

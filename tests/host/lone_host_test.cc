@@ -32,10 +32,13 @@ class LoneHost : public testing::Test, public Network, public Ranker {
     std::string payload;
   };
 
+  explicit LoneHost(const fennel::Hardware& hardware = {.lanes = 4})
+      : host_({.region = "east", .hardware = "plain", .matchers = {"matcher:1"}}, hardware, *this, *this,
+              nullptr) {}
+
   void SetUp() override {
-    const wire::Policy policy = ParsePolicy(scorer_keys_ + R"(
+    const wire::Policy policy = ParsePolicy(deadline_ + scorer_keys_ + R"(
         format = 1
-        deadline_ms = 180
         scorers.light.item_cost_us = 50
         depths.base = { stages = [{ light = 100 }], quality = 1 }
         classes.plain = { lanes = 4 }
@@ -82,7 +85,9 @@ class LoneHost : public testing::Test, public Network, public Ranker {
   }
 
   LinkId Dial(const std::string& /*address*/) override { return kLink; }
-  void Send(LinkId /*link*/, wire::Message&& /*message*/) override {}
+  void Send(LinkId /*link*/, wire::Message&& message) override {
+    if (message.has_beat()) beat_ = message.beat();
+  }
   void SendFrame(LinkId /*link*/, frame::AnyConst frame) override {
     replies_.emplace_back(*std::get<const frame::Reply*>(frame));
   }
@@ -96,6 +101,7 @@ class LoneHost : public testing::Test, public Network, public Ranker {
     return std::make_unique<Echo>(request, catalog);
   }
 
+  std::string deadline_ = "deadline_ms = 180\n";
   std::string scorer_keys_;
   Time now_{std::chrono::seconds(100)};
   std::string more_policy_;
@@ -103,11 +109,8 @@ class LoneHost : public testing::Test, public Network, public Ranker {
   uint64_t sent_ = 0;
   std::vector<v1::RankRequest> begun_;
   std::deque<frame::Kept<frame::Reply>> replies_;
-  fennel::EmulatedHost host_{{.region = "east", .hardware = "plain", .matchers = {"matcher:1"}},
-                             {.lanes = 4},
-                             *this,
-                             *this,
-                             nullptr};
+  wire::Beat beat_;
+  fennel::EmulatedHost host_;
 };
 
 class LoneHostOfTwoDepths : public LoneHost {
@@ -222,6 +225,49 @@ TEST_F(LoneHostWithoutSecondCalls, SaysOfWorkThatItHandsBackThatItCalledNoRanker
   for (uint64_t key = 1; key <= 200; ++key) SendWork(key);
   ASSERT_FALSE(replies_.empty());
   for (const frame::Reply& reply : replies_) EXPECT_TRUE(reply.outcome.refusal && reply.tail->uncalled());
+}
+
+class LoneHostOfLongCalls : public LoneHost {
+ protected:
+  LoneHostOfLongCalls() : LoneHost({.lanes = 4, .call_us = 500'000}) { deadline_ = "deadline_ms = 5000\n"; }
+
+  // The matcher beats meanwhile, so that the link lasts.
+  void Pass(Duration length) {
+    for (const Time until = now_ + length; now_ < until; RunFor(FromMillis(50))) {
+      wire::Message message;
+      message.mutable_beat()->set_version(Number(snapshot_->version()));
+      message.mutable_beat()->set_sent_us(Stamp(now_));
+      message.mutable_beat()->set_urgent(true);
+      host_.OnMessage(now_, kLink, std::move(message));
+    }
+  }
+  void Call() {
+    SendWork(sent_ + 1, [](frame::Work& work) { work.attempt.time_left = FromMillis(4900); });
+  }
+  // Returns the new version.
+  uint64_t SetBudget(double host_budget) {
+    wire::State state = snapshot_->state();
+    state.mutable_policy()->set_host_budget(host_budget);
+    state.set_version(state.version() + 1);
+    snapshot_ = Snapshot::Make(state).value();
+    host_.OnState(now_, kLink, snapshot_->SliceFor(0));
+    Pass(FromMillis(100));
+    return state.version();
+  }
+};
+
+TEST_F(LoneHostOfLongCalls, StatesACutOnlyOnceTheCallsThatItCannotStopHaveEnded) {
+  for (int request = 0; request < 10; ++request) {
+    Call();
+    Pass(3 * kWindow);
+  }
+  Call();
+  const uint64_t raised = SetBudget(0.95);
+  EXPECT_EQ(beat_.version(), raised);
+  const uint64_t cut = SetBudget(0.1);
+  EXPECT_EQ(beat_.version(), raised);
+  Pass(kWindow / 2);
+  EXPECT_EQ(beat_.version(), cut);
 }
 
 }  // namespace

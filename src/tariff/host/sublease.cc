@@ -1,6 +1,9 @@
 #include "tariff/host/sublease.h"
 
 #include <algorithm>
+#include <array>
+#include <cmath>
+#include <functional>
 #include <optional>
 #include <string>
 #include <utility>
@@ -17,6 +20,8 @@ constexpr Duration kLeaseSlack = FromMillis(50);
 constexpr Duration kUnanswered = 2 * kShortLease;
 // A matcher has missed a silent host by then, and has told the others their new ceilings.
 constexpr Duration kMissed = budget::kSilence + 2 * kBeatPeriod;
+// A call with less than this left is over before a report of a cut has reached an operator.
+constexpr Duration kLongRest = kWindow / 10;
 // Unlike kNever, it leaves room for arithmetic.
 constexpr Time kNoLapse = Time(-kLongAgo.time_since_epoch());
 
@@ -83,6 +88,7 @@ class Sublease final : public Allowance {
   double HighestAllowance() const { return stated_part_ * std::min(host_budget_, ceiling_); }
   void Heed(Time now, const wire::Beat& beat);
   void KeepForBaselines(Time now);
+  void StateVersion(Time now, wire::Beat& beat);
   // Sets the meters by all that it now knows.
   void Reset(Time now);
   void Show(Time now, Duration wish);
@@ -132,6 +138,11 @@ class Sublease final : public Allowance {
   // The part of its lanes that the policy states.
   double stated_part_ = 0;
 
+  // Of the last beat, and until when calls that began before a cut may keep beats to those.
+  uint64_t stated_version_ = 0;
+  wire::LineageTip stated_tip_;
+  Time outlasts_cut_until_ = kLongAgo;
+
   // Of the ledger's last entry.
   Version recorded_{};
   Time recorded_at_;
@@ -143,6 +154,11 @@ class Sublease final : public Allowance {
 bool Sublease::Adopt(Time now, const Snapshot& snapshot) {
   const std::optional<int> region = snapshot.FindRegion(host_.self().region());
   const std::optional<int> hardware = snapshot.FindClass(host_.self().hardware());
+  const auto limits = [this] {
+    return std::array<double, 3>{stated_part_ * host_budget_, region_cap_.value_or(HUGE_VALF),
+                                 fleet_cap_.value_or(HUGE_VALF)};
+  };
+  const auto before = limits();
   version_ = snapshot.version();
   spender_.OnCaughtUp(version_);
   capped_since_ = {};
@@ -157,6 +173,8 @@ bool Sublease::Adopt(Time now, const Snapshot& snapshot) {
   const double stated_lanes = region && hardware ? snapshot.policy().classes(*hardware).lanes() : 0;
   host_budget_ = snapshot.policy().host_budget();
   stated_part_ = std::min(stated_lanes / lanes().count(), 1.0);
+  if (!std::ranges::equal(limits(), before, std::greater_equal()) && lanes().Unstoppable(now) > kLongRest)
+    outlasts_cut_until_ = now + lanes().Unstoppable(now);
   // Baselines may overdraw any host outside overload, while budget is stranded under any region's cap.
   lanes().KeepDebts(capped() || !snapshot.state().caps().empty());
   if (!capped()) leased_for_baselines_ = 0;
@@ -211,7 +229,20 @@ void Sublease::Send(Time now, const std::string& matcher, const wire::Session& s
   }
 }
 
+// Matchers take a host's version to be in force on it. A cut is not, while earlier calls run on.
+void Sublease::StateVersion(Time now, wire::Beat& beat) {
+  if (now < outlasts_cut_until_ && lanes().Unstoppable(now) > Duration::zero()) {
+    beat.set_version(stated_version_);
+    *beat.mutable_tip() = stated_tip_;
+    return;
+  }
+  outlasts_cut_until_ = kLongAgo;
+  stated_version_ = beat.version();
+  stated_tip_ = beat.tip();
+}
+
 void Sublease::FillBeat(Time now, const Peer& matcher, wire::Beat& beat) {
+  StateVersion(now, beat);
   beat.set_resumed_version(Number(spender_.resumed_version()));
   // Were the heir to fall silent, a lodger could get no sublease in time for another matcher's work.
   const bool offers = !place().lodges || matcher.hello.name() == spender_.matcher();

@@ -342,6 +342,27 @@ TEST_F(Namesakes, ThatHaveAllOfTheFirstOnesHostsGetAll) {
   EXPECT_NEAR(a_.Pool(now_), kCap, 1e-6);
 }
 
+TEST_F(Namesakes, ThatNoRollKnowsGetAllOnlyOnceTheWholeCensusIsFound) {
+  const wire::Floors stored = giver_.Propose(now_).value();
+  a_ = Matcher("a", {}, "there");
+  Giver successor(now_, {Version{++processes_}, now_}, CapId(), kCap, stored);
+  const auto pool_with = [&](double lanes_elsewhere) {
+    for (const Time end = now_ + 2 * kEscrowTerm + kLeaseTerm; now_ < end; now_ += 50ms) {
+      Beat(host_, a_);
+      Report(a_, successor);
+      Report(b_, successor);
+      successor.SetElsewhere(now_, {{"east", {{lanes_elsewhere}}}});
+      successor.Aim("a", kCap, 0);
+      Deliver(Grants(successor));
+      if (const auto floors = successor.Propose(now_)) successor.OnVersion(now_, kCap, *floors);
+    }
+    return a_.Pool(now_);
+  };
+  EXPECT_LE(pool_with(kCap), kCap / 2);
+  EXPECT_NEAR(pool_with(0), kCap, 1e-6);
+  EXPECT_EQ(successor.Stranded(now_), 0);
+}
+
 using KnownBugOfNamesakes = Namesakes;
 
 // The planner cannot tell that from a reboot of the machine of both the matcher and its host.

@@ -5,6 +5,7 @@
 
 #include "tariff/budget/apportion.h"
 #include "tariff/budget/giver.h"
+#include "tariff/budget/stand_in.h"
 
 namespace tariff::budget {
 
@@ -44,6 +45,11 @@ void Giver::SetElsewhere(Time now, std::map<std::string, Elsewhere> regions) {
   elsewhere_ = std::move(regions);
   unknown_shares_.clear();
   if (elsewhere_.empty() || now < opened_at_ + kSilence) return;
+  // Rule 19. Where no roll names a former process's hosts, they have left it once the whole census is found.
+  for (auto& [matcher, account] : accounts_) {
+    if (!matcher.ends_with(kFormer) || Recovering(now)) continue;
+    account.complete |= ShareElsewhere(account.listed_region) <= 0;
+  }
   std::map<std::string, double> unknown;
   double lacking = -1;
   ForEachCount(now, [&](const Account& account, double count) {

@@ -19,6 +19,18 @@ None of the losers was built.
 Without an identity, the source also changes with the list of scorers, and whenever the ranker has been gone, since a proxy's socket outlives it.
 A proxy may give each unary call to another ranker, so those get a `Describe` after each further piece of a stage. One that has never described itself within 20 ms is spared that, or it could no longer serve.
 
+## The Python package's identity
+
+A random one for each process [left copies behind a proxy with nothing to serve](bugs/copies-of-a-ranker-served-nothing.md).
+
+| option | why it lost |
+| --- | --- |
+| A hash of the scores of made-up items | New weights may differ only in rows that those never reach. |
+| A hash of the model's pickle | A function pickles as its name, without the weights that it refers to. |
+| Only a version that the user states | Programs that served before would have to change. It remains for models that the digest cannot see into. |
+| A request that stays with one copy | Lanes would need a stream to each copy, and calls that several requests share would have to be split. |
+| **A digest of all the code and data that a scorer reaches, and a random number on any doubt** | Chosen. It reads the weights once at the start. |
+
 ## What is left
 
-Nothing shows new weights under the same description, without an identity, if they come behind a proxy with no gap, in the same process, or from a process that shares the port. The Python package states an identity.
+Nothing shows new weights under the same description, without an identity, if they come behind a proxy with no gap, in the same process, or from a process that shares the port. The Python package states an identity, of the weights that it starts with.

@@ -57,6 +57,11 @@ class Scorer:
         """Checks the declaration and warms the model up, or raises BadModel."""
         self._audit = self._trials.run_all()
 
+    def makeup(self) -> object:
+        """All that decides its scores."""
+        checks_and_clocks = ("_trials", "_sample", "_audit", "_logged", "_uncharged_s")
+        return type(self), {name: it for name, it in vars(self).items() if name not in checks_and_clocks}
+
     def score(self, call: ScoreCall) -> ScoreCallResponse:
         """Answers a host's call. One thread at a time may call this."""
         began = self._clock()

@@ -3,7 +3,6 @@
 import errno
 import gc
 import ipaddress
-import secrets
 import signal
 import socket
 import sys
@@ -14,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 
 from tariff._errors import BadModel, DeviceLost
+from tariff._identity import identity_of
 from tariff._scorer import Scorer
 from tariff.v1.ranker_pb2 import DescribeResponse, ScoreCall, ScoreCallResponse
 
@@ -27,10 +27,12 @@ class Server:
 
     Their names are the policy's, or "PRODUCT/NAME". `address` is HOST:PORT on loopback, or unix:PATH.
     `answer_items` is the length of an answer whose request does not say.
+    Rankers count as copies of one if their code and weights are seen to be equal. A stated `version`
+    stands for both instead, and must change with either.
     """
 
     def __init__(self, scorers: Mapping[str, Scorer], address: str = "127.0.0.1:7500", *,
-                 answer_items: int = 10) -> None:
+                 answer_items: int = 10, version: str | None = None) -> None:
         if not _is_local(address):
             raise ValueError(f"a ranker listens at HOST:PORT on loopback or at unix:PATH, not at {address}")
         if not scorers or answer_items < 1:
@@ -47,12 +49,14 @@ class Server:
                 self._models.submit(scorer.prepare).result()
             except BadModel as error:
                 raise BadModel(f"scorer '{name}': {error}") from error.__cause__
-        self._identity = 1 + secrets.randbits(63)
-        description = DescribeResponse(
-            scorers=list(scorers), answer_items=answer_items, streams=True, identity=self._identity,
+        described = DescribeResponse(
+            scorers=list(scorers), answer_items=answer_items, streams=True,
             listwise_scorers=[name for name, it in scorers.items() if it.listwise],
             batch_items=max(it.batch_items for it in scorers.values()),
-        ).SerializeToString()
+        )
+        models = [it.makeup() for it in scorers.values()] if version is None else version
+        self._identity = described.identity = identity_of(models, described.SerializeToString())
+        description = described.SerializeToString()
         handler = grpc.method_handlers_generic_handler("tariff.v1.Ranker", {
             "Describe": grpc.unary_unary_rpc_method_handler(lambda _call, _context: description),
             "ScoreStream": grpc.stream_stream_rpc_method_handler(self._stream),
@@ -111,11 +115,12 @@ class Server:
         return bytes(reply.SerializeToString())
 
 
-def serve(scorers: Mapping[str, Scorer], address: str = "127.0.0.1:7500", *, answer_items: int = 10) -> None:
+def serve(scorers: Mapping[str, Scorer], address: str = "127.0.0.1:7500", *, answer_items: int = 10,
+          version: str | None = None) -> None:
     """Runs a Server as the program's main job, until SIGTERM or SIGINT."""
     # A full collection over all that PyTorch has imported takes longer than many deadlines.
     gc.collect()
-    server = Server(scorers, address, answer_items=answer_items)
+    server = Server(scorers, address, answer_items=answer_items, version=version)
     gc.freeze()
     for number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(number, lambda *_: server.stop())

@@ -257,16 +257,32 @@ def test_a_ranker_does_not_take_the_socket_of_one_that_runs(shop):
     assert shop.client.rank(**FEW).items.tolist() == BEST
 
 
-def test_each_ranker_has_an_identity_of_its_own_and_repeats_it():
+def identity(model, listwise=False, **options):
     call = ScoreCall(requests=[asked([1], {"price": [2.]})]).SerializeToString()
-    scorers, identities = {"model": Scorer(lambda price: price, PRICE, listwise=False)}, {0}
-    for _ in range(2):
-        with tariff.Server(scorers, "127.0.0.1:0") as it, grpc.insecure_channel(it.address) as channel:
-            described = DescribeResponse.FromString(channel.unary_unary("/tariff.v1.Ranker/Describe")(b""))
-            reply, = channel.stream_stream("/tariff.v1.Ranker/ScoreStream")(iter([call]))
-        assert ScoreCallResponse.FromString(reply).responses[0].identity == described.identity
-        identities.add(described.identity)
-    assert len(identities) == 3
+    scorers = {"model": Scorer(model, PRICE, listwise=listwise)}
+    with tariff.Server(scorers, "127.0.0.1:0", **options) as it, grpc.insecure_channel(it.address) as channel:
+        described = DescribeResponse.FromString(channel.unary_unary("/tariff.v1.Ranker/Describe")(b""))
+        reply, = channel.stream_stream("/tariff.v1.Ranker/ScoreStream")(iter([call]))
+    assert ScoreCallResponse.FromString(reply).responses[0].identity == described.identity != 0
+    return described.identity
+
+
+def test_only_copies_of_a_ranker_share_an_identity():
+    def with_table(last):
+        table = np.float32([1] * 999 + [last])
+        return lambda price: price * table[0]
+
+    assert identity(with_table(2)) == identity(with_table(2)) != identity(with_table(3))
+    assert identity(with_table(2)) != identity(with_table(2), listwise=True)
+    assert identity(lambda price: price + 1) != identity(lambda price: price - 1)
+
+
+@pytest.mark.parametrize("model", [
+    lambda price: price * sys.maxsize.bit_length(), lambda price: price if price.size else np.load("weights"),
+    lambda price, lock=threading.Lock(): price])
+def test_a_ranker_whose_weights_may_be_out_of_sight_is_a_copy_only_by_its_version(model):
+    assert identity(model) != identity(model)
+    assert identity(model, version="a") == identity(model, version="a") != identity(model, version="b")
 
 
 def test_a_ranker_listens_only_on_its_own_machine():

@@ -187,3 +187,30 @@ def test_the_manuals_caller_and_ranker_work_together(tmp_path):
                     reason="needs `make onnx`")
 def test_the_example_export_gives_pytorchs_answer(tmp_path, right_answer):
     assert right_answer in paste(block("export.py"), tmp_path)
+
+
+def test_copies_of_a_module_in_other_processes_share_an_identity_until_a_weight_differs():
+    program = """if True:
+        import torch, tariff.torch
+        from tariff._identity import identity_of
+
+        class Model(torch.nn.Module):
+            def __init__(self):
+                super().__init__()
+                self.table, self.last = torch.nn.Embedding(1000, 4), torch.nn.Linear(4, 1)
+
+            def forward(self, item):
+                return self.last(torch.relu(self.table(item)))[:, 0]
+
+        torch.manual_seed(0)
+        scorer = tariff.torch.Scorer(model := Model(), {"item": tariff.Ints("$id", "items", below=1000)},
+                                     listwise=False)
+        scorer.prepare()
+        for _ in range(2):
+            print(identity_of(scorer.makeup(), b""))
+            model.table.weight.data[777, 3] += 1
+    """
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    one, other = (subprocess.check_output([sys.executable, "-c", program], env=environment).split()
+                  for _ in range(2))
+    assert one == other and one[0] != one[1]

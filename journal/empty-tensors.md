@@ -22,7 +22,7 @@ About 120 kinds of small graph, with random shapes, axes, attributes and operato
 
 By the way it showed that `Pad` leaves its result unset if it is to reflect more than a short list has. That now fails the run.
 
-The reference has faults of its own, such as a `Gather` that loses an empty result's shape. The test replaces seven of its operators.
+The reference has faults of its own, such as a `Gather` that loses an empty result's shape. The test replaces eight of its operators.
 Of 19 PyTorch models, from both exporters, none was wrong on an empty or padded history. A plain mean and a transformer layer are unsupported, and so is the newer exporter's scaled dot-product attention.
 
 ## Options
@@ -36,6 +36,9 @@ Of 19 PyTorch models, from both exporters, none was wrong on an empty or padded 
 | **Let the runtime optimize, and guard the graph that it makes** | Chosen. Each node is then one kernel, functions are inlined, and axes are constants. |
 
 Only nodes that an open list or an operator like `Slice` feeds are guarded. A model with neither loads as before.
+
+A guard hands its tensor on through a `Reshape`, which copies nothing but hides the sizes from shape inference. A model that [does not load so](bugs/guards-kept-sound-models-from-loading.md) gets guards that copy.
+A list of the operators that need their inputs' sizes would have to follow every release of ONNX, so we let the runtime say.
 
 ## Cost
 

@@ -165,7 +165,7 @@ def _(c, name):
     return c.add(name, c.input(shape := c.shape()), axis=c.axis(len(shape)))
 
 
-@case("Concat ConcatFromSequence")
+@case("Concat ConcatFromSequence SequenceAt")
 def _(c, name):
     axis = c.axis(len(shape := c.shape()))
     parts = []
@@ -175,9 +175,12 @@ def _(c, name):
         parts.append(c.input(own))
     if name == "Concat":
         return c.add(name, *parts, axis=axis)
-    sequence = c.add("SequenceEmpty")
-    for part in parts:
+    first = c.pick(0, 1)
+    sequence = c.add("SequenceConstruct", parts[0]) if first else c.add("SequenceEmpty")
+    for part in parts[first:]:
         sequence = c.add("SequenceInsert", sequence, part)
+    if name == "SequenceAt":
+        return c.add(name, sequence, c.constant(c.axis(len(parts))))
     return c.add(name, sequence, axis=axis, new_axis=c.pick(0, 1))
 
 

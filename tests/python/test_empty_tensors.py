@@ -19,7 +19,7 @@ RUNNER = Path(os.environ.get("TARIFF_BIN_DIR", ROOT / "build/bin")).parent / "te
 SEEDS = int(os.environ.get("TARIFF_SEEDS", 60))
 # In the order of models::Element.
 TYPES = [np.dtype(it) for it in "f4 f8 f2 i1 i2 i4 i8 u1 u2 u4 u8 ? O".split()]
-NEVER_SERVED = {"ArgMax", "ConcatFromSequence", "GRU", "Hardmax", "LSTM", "OneHot", "RNN"}
+NEVER_SERVED = {"ArgMax", "GRU", "Hardmax", "LSTM", "OneHot", "RNN"}
 
 pytestmark = pytest.mark.skipif(not RUNNER.exists() and not os.environ.get("CI"), reason="needs `make onnx`")
 
@@ -64,6 +64,11 @@ class Concat(OpRun):
         return (np.concatenate([it for it in parts if it.shape[axis]] or parts, axis),)
 
 
+class ConcatFromSequence(OpRun):
+    def _run(self, parts, axis, new_axis):
+        return Concat._run(self, *[np.expand_dims(it, axis) if new_axis else it for it in parts], axis=axis)
+
+
 class Unspecified(Exception):
     pass
 
@@ -73,7 +78,7 @@ class Host:
         self._file = file
         # Fresh memory then holds huge numbers, which show in a result that is left unset.
         self._process = subprocess.Popen([RUNNER], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
-                                         env={"MALLOC_PERTURB_": "128"})
+                                         env={"MALLOC_PERTURB_": "128", "TMPDIR": Path(file).parent})
 
     def run(self, model, inputs):
         """The model's output, or the text of an error."""
@@ -104,7 +109,8 @@ def host(tmp_path):
 
 
 def reference(model, inputs):
-    mended = [Gather, GatherElements, Flatten, Squeeze, Mean, DynamicQuantizeLinear, Concat]
+    mended = [Gather, GatherElements, Flatten, Squeeze, Mean, DynamicQuantizeLinear, Concat,
+              ConcatFromSequence]
     with warnings.catch_warnings(action="ignore"):
         return np.asarray(ReferenceEvaluator(model, new_ops=mended).run(None, inputs)[0])
 
@@ -165,9 +171,40 @@ def test_a_reshape_that_fails_on_an_empty_tensor_says_so(host):
     assert "valid, but unsupported" in host.run(model, case.inputs)
 
 
+@pytest.mark.parametrize("opset", [13, 17, 20])
+def test_guards_leave_a_resize_the_length_of_its_sizes(host, opset):
+    case = Case(np.random.default_rng(0))
+    case.opset = opset
+    data = case.input([2, 3])
+    rows = case.add("Slice", case.add("Shape", data), case.constant([0]), case.constant([1]))
+    model = case.model(case.add("Resize", data, "", "", case.add("Concat", rows, case.constant([6]), axis=0)))
+    np.testing.assert_array_equal(host.run(model, case.inputs), case.inputs[data].repeat(2, 1))
+    assert "Resize takes no empty list" in host.run(model, {data: case.values([0, 3])})
+
+
+@pytest.mark.parametrize("opset, operator, attributes, expected", [
+    (1, "Transpose", {}, [[1], [2], [3]]), (1, "Reshape", {"shape": [-1]}, [1, 2, 3]),
+    (6, "ReduceMax", {"axes": [1]}, [[3]]),
+    *[(it, "Pad", {"mode": "reflect", "pads": [0, 1, 0, 0]}, [[2, 1, 2, 3]]) for it in (2, 7, 8)]])
+def test_guards_fit_an_early_operator_set(host, opset, operator, attributes, expected):
+    case = Case(np.random.default_rng(0))
+    case.opset = opset
+    scaled = case.add("Scaler", case.feed(np.float32([[2, 4, 6]])), domain="ai.onnx.ml", scale=[.5],
+                      offset=[0.])
+    model = case.model(case.add(operator, scaled, **attributes))
+    np.testing.assert_array_equal(host.run(model, case.inputs), np.float32(expected), strict=True)
+
+
+def test_a_model_loads_whose_folded_constants_outgrow_one_file(host):
+    case = Case(np.random.default_rng(0))
+    table = case.add("Expand", case.constant([1, 2], np.float32), case.constant([2**28 + 1, 2]))
+    model = case.model(case.add("Gather", table, case.feed([2**28])))
+    np.testing.assert_array_equal(host.run(model, case.inputs), [[1, 2]])
+
+
 def test_each_operator_that_gets_empty_tensors_has_cases():
     source = (ROOT / "src/tariff/models/onnx/operators.cc").read_text()
     lists = re.findall(r"k(?:Elementwise|RightAndFull|OnlyRight|Products|Reductions) =([^;]*);", source)
     assert len(lists) == 5
-    within_other_cases = {"DequantizeLinear", "DynamicQuantizeLinear"}
+    within_other_cases = {"DequantizeLinear", "DynamicQuantizeLinear", "SequenceConstruct", "SequenceInsert"}
     assert set(re.findall(r"\w+", "".join(lists))) - set(CASES) == within_other_cases

@@ -20,6 +20,10 @@ using references::Graph;
 using references::Node;
 using references::Tensor;
 
+// A model of an earlier set is raised to this one. Of the earlier operators that the runtime has kernels for,
+// only Reshape differs in it.
+constexpr int64_t kFirstSetForGuards = 7;
+
 bool IsEmpty(const Tensor& tensor) { return std::ranges::count(tensor.dims(), 0) > 0; }
 
 // Whether an empty constant there only stands for an input that is left out, or for a scalar's shape.
@@ -100,10 +104,9 @@ bool WriteInItsPlace(const Node& node, const Scope& scope, NodeWriter& writer) {
 std::string IsTooEmpty(const Node& node, int index, NodeWriter& writer) {
   const std::string& type = node.op_type();
   const std::string& input = node.inputs(index);
-  // A sequence or an optional has no shape to look at. Its tensors were guarded as they went in.
-  const bool holds_tensors = (type.starts_with("Sequence") && type != "SequenceConstruct") ||
-                             type == "ConcatFromSequence" ||
-                             (type.starts_with("Optional") && type != "Optional");
+  // A sequence or an optional has no shape to look at, and these kernels compute nothing from its tensors.
+  const bool holds_tensors =
+      type.starts_with("Sequence") || (type.starts_with("Optional") && type != "Optional");
   if (index == 0 ? holds_tensors : type == "GatherND" || type == "TopK") return "";
   std::string empty = writer.IsEmpty(input);
   // A mask may pick nothing from nothing.
@@ -132,15 +135,27 @@ void GuardReflection(Node& pad, NodeWriter& writer) {
                                : pad.inputs(1);
   std::string sizes = writer.Add("Shape", {pad.inputs(0)});
   if (pad.inputs_size() > 3 && !pad.inputs(3).empty()) sizes = writer.Add("Gather", {sizes, pad.inputs(3)});
-  const std::string fits = writer.Add("Or", {writer.Add("Less", {pads, writer.Join({sizes, sizes})}),
-                                             writer.Add("Not", {writer.ToBool(pads)})});
-  const std::string misfits = writer.Add("NonZero", {writer.Add("Not", {fits})});
-  pad.set_inputs(0, writer.Unless(writer.IsFull(misfits), pad.inputs(0)));
+  // Early operator sets compare only reals.
+  const std::string spare = writer.ToReal(writer.Add("Sub", {writer.Join({sizes, sizes}), pads}));
+  const std::string fits = writer.Add(
+      "Or", {writer.ToBool(writer.Add("Relu", {spare})), writer.Add("Not", {writer.ToBool(pads)})});
+  const std::string misfits = writer.Along("ReduceSum", writer.ToReal(writer.Add("Not", {fits})), {{0}});
+  pad.set_inputs(0, writer.Unless(writer.ToBool(misfits), pad.inputs(0)));
+}
+
+// Reshape's shape was an attribute at first.
+void RaiseReshape(Node& reshape, NodeWriter& writer) {
+  const Attribute* shape = FindAttribute(reshape, "shape");
+  if (reshape.op_type() != "Reshape" || shape == nullptr) return;
+  reshape.add_inputs(writer.List(std::vector(shape->ints().begin(), shape->ints().end())));
+  reshape.clear_attributes();
 }
 
 // Concat takes an empty part of any shape, and leaves the room for it unset.
 std::string HasGaps(const Node& concat, NodeWriter& writer) {
   std::string unset = writer.Add("Size", {concat.outputs(0)});
+  if (concat.op_type() == "ConcatFromSequence")
+    return writer.ToBool(writer.LessSizesOf(unset, concat.inputs(0)));
   for (const std::string& part : concat.inputs())
     unset = writer.Add("Sub", {unset, writer.Add("Size", {part})});
   return writer.ToBool(unset);
@@ -148,7 +163,8 @@ std::string HasGaps(const Node& concat, NodeWriter& writer) {
 
 // Adds the node, and guards for those of its outputs that can be wrong.
 void WriteChecked(Node node, const Scope& scope, Graph& graph, NodeWriter& writer) {
-  const bool joins = node.op_type() == "Concat" && scope.MayGetEmpty(node);
+  const bool joins =
+      (node.op_type() == "Concat" || node.op_type() == "ConcatFromSequence") && scope.MayGetEmpty(node);
   int first = joins ? 0 : node.outputs_size();
   // A loop that never ran can only guess the shape of what it stacks.
   if (node.op_type() == "Loop") first = std::max(node.inputs_size() - 2, 0);
@@ -165,7 +181,7 @@ void WriteChecked(Node node, const Scope& scope, Graph& graph, NodeWriter& write
 
 class Guards {
  public:
-  explicit Guards(int64_t operator_set) : operator_set_(operator_set) {}
+  explicit Guards(const Writing& writing) : writing_(writing) {}
 
   // NOLINTNEXTLINE(misc-no-recursion): the parser bounds the depth.
   void AddTo(Graph& graph, Scope scope, bool is_loop) {
@@ -188,21 +204,20 @@ class Guards {
       const bool ends_loop =
           is_loop && node.outputs_size() == 1 &&
           std::ranges::count(graph.outputs(), node.outputs(0), &references::Value::name) > 0;
-      NodeWriter writer(graph, operator_set_, absl::StrCat("the model's ", type, " ", kTakesNoEmptyList),
-                        count_);
+      NodeWriter writer(graph, absl::StrCat("the model's ", type, " ", kTakesNoEmptyList), writing_);
+      RaiseReshape(node, writer);
       if (!NeedsNoGuard(node, scope, ends_loop)) {
         if (WriteInItsPlace(node, scope, writer)) continue;
         GuardInputs(node, scope, writer);
       }
-      NodeWriter reflection(graph, operator_set_, "the model's Pad reflects more than a list has", count_);
+      NodeWriter reflection(graph, "the model's Pad reflects more than a list has", writing_);
       GuardReflection(node, reflection);
       WriteChecked(std::move(node), scope, graph, writer);
     }
   }
 
  private:
-  const int64_t operator_set_;
-  int count_ = 0;
+  Writing writing_;
 };
 
 }  // namespace
@@ -216,12 +231,14 @@ bool MayHaveEmptyTensors(const references::Model& model, const std::set<std::str
          std::ranges::any_of(model.graph().initializers(), IsEmpty);
 }
 
-void AddEmptyGuards(references::Model& model, const std::set<std::string>& lists) {
-  int64_t operator_set = 0;
-  for (const references::OperatorSet& set : model.operator_sets()) {
-    if (set.domain().empty() || set.domain() == "ai.onnx") operator_set = set.version();
+void AddEmptyGuards(references::Model& model, const std::set<std::string>& lists, Handover handover) {
+  Writing writing{.handover = handover};
+  for (references::OperatorSet& set : *model.mutable_operator_sets()) {
+    if (!set.domain().empty() && set.domain() != "ai.onnx") continue;
+    set.set_version(std::max(set.version(), kFirstSetForGuards));
+    writing.operator_set = set.version();
   }
-  Guards(operator_set).AddTo(*model.mutable_graph(), {lists}, false);
+  Guards(writing).AddTo(*model.mutable_graph(), {lists}, false);
 }
 
 }  // namespace tariff::models

@@ -12,6 +12,7 @@ using references::Graph;
 using references::Node;
 
 // ONNX's numbers for types of elements, and of attributes.
+constexpr int kFloat = 1;
 constexpr int kInt64 = 7;
 constexpr int kBool = 9;
 constexpr int kWholeAttribute = 2;
@@ -32,7 +33,7 @@ int64_t WholeOf(const Node& node, std::string_view attribute, int64_t otherwise)
   return found == nullptr ? otherwise : found->whole();
 }
 
-std::string NodeWriter::Name() const { return absl::StrCat(purpose_, " (", ++count_, ")"); }
+std::string NodeWriter::Name() const { return absl::StrCat(purpose_, " (", ++writing_.names, ")"); }
 
 std::string NodeWriter::Add(const char* op_type, const std::vector<std::string>& inputs) {
   Node node;
@@ -65,31 +66,60 @@ std::string NodeWriter::Join(const std::vector<std::string>& lists) {
   return name;
 }
 
-std::string NodeWriter::ToBool(const std::string& tensor) {
+std::string NodeWriter::Cast(const std::string& tensor, int type) {
   std::string name = Add("Cast", {tensor});
-  Set("to", kBool);
+  Set("to", type);
   return name;
 }
 
-std::string NodeWriter::ToWhole(const std::string& tensor) {
-  std::string name = Add("Cast", {tensor});
-  Set("to", kInt64);
-  return name;
-}
+std::string NodeWriter::ToBool(const std::string& tensor) { return Cast(tensor, kBool); }
+
+std::string NodeWriter::ToWhole(const std::string& tensor) { return Cast(tensor, kInt64); }
+
+std::string NodeWriter::ToReal(const std::string& tensor) { return Cast(tensor, kFloat); }
 
 std::string NodeWriter::Along(const char* op_type, const std::string& tensor, std::span<const int64_t> axes) {
-  const bool as_input = operator_set_ >= kFirstSetWithAxesAsInput;
+  const bool as_input = operator_set() >= kFirstSetWithAxesAsInput;
   std::string name = as_input ? Add(op_type, {tensor, List(axes)}) : Add(op_type, {tensor});
   if (!as_input) Set("axes", axes);
   if (Last().op_type() != "Squeeze") Set("keepdims", 0);
   return name;
 }
 
-// The shape depends on a look-up in a list of one, whose index is the condition. A 0 in it keeps the size.
+// The result waits for a look-up in a list of one, whose index is the condition.
 std::string NodeWriter::Unless(const std::string& condition, const std::string& tensor) {
   const std::string index = ToWhole(condition);
   const std::string zero = Add("Gather", {List({0}), index});
-  return Add("Reshape", {tensor, Add("Add", {Add("Shape", {tensor}), zero})});
+  if (writing_.handover == Handover::kReshape)
+    return Add("Reshape", {tensor, Add("Add", {Add("Shape", {tensor}), zero})});
+  Graph then;
+  Graph otherwise;
+  for (Graph* branch : {&then, &otherwise}) Into(*branch).Add("Identity", {tensor});
+  std::string name = Name();
+  Choose(ToBool(zero), std::move(then), std::move(otherwise), name);
+  return name;
+}
+
+std::string NodeWriter::LessSizesOf(const std::string& total, const std::string& sequence) {
+  Graph body;
+  body.set_name(Name());
+  const auto scalar = [&](int type) {
+    references::Value& input = *body.add_inputs();
+    input.set_name(Name());
+    input.mutable_type()->mutable_tensor()->set_element(type);
+    input.mutable_type()->mutable_tensor()->mutable_shape();
+    return input.name();
+  };
+  const std::string turn = scalar(kInt64);
+  const std::string again = scalar(kBool);
+  const std::string left = scalar(kInt64);
+  NodeWriter inner = Into(body);
+  const std::string size = inner.Add("Size", {inner.Add("SequenceAt", {sequence, turn})});
+  for (const std::string& output : {inner.Add("Identity", {again}), inner.Add("Sub", {left, size})})
+    body.add_outputs()->set_name(output);
+  std::string name = Add("Loop", {Add("SequenceLength", {sequence}), "", total});
+  AddAttribute("body", kGraphAttribute).mutable_graph()->Swap(&body);
+  return name;
 }
 
 void NodeWriter::Choose(const std::string& condition, Graph then, Graph otherwise,

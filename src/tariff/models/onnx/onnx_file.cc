@@ -148,34 +148,49 @@ class OnnxFile final : public ModelSource {
     return absl::OkStatus();
   }
 
-  // The runtime fuses nodes into other kernels, so the guards go into the graph that it makes. `source` is
-  // read before `bytes` is written.
-  absl::Status Guard(const OnnxSource& source, const fs::path& scratch, std::string& bytes) const {
-    if (absl::Status optimized = OptimizeOnnx(source, scratch); !optimized.ok()) return optimized;
+  // The runtime fuses nodes into other kernels, so the guards go into the graph that it has `optimized`.
+  absl::StatusOr<std::string> Guarded(const fs::path& optimized, Handover handover) const {
     references::Model model;
-    if (std::ifstream file(scratch, std::ios::binary); !model.ParseFromIstream(&file) || !model.has_graph())
+    if (std::ifstream file(optimized, std::ios::binary); !model.ParseFromIstream(&file) || !model.has_graph())
       return absl::FailedPreconditionError("cannot read its optimized graph back");
-    AddEmptyGuards(model, lists_);
-    return model.SerializeToString(&bytes) ? absl::OkStatus()
-                                           : absl::InvalidArgumentError("it is too large for one file");
+    AddEmptyGuards(model, lists_, handover);
+    std::string bytes;
+    if (!model.SerializeToString(&bytes)) return absl::InvalidArgumentError("it is too large for one file");
+    return bytes;
   }
 
-  // A model of one file needs no folder that can be written.
+  // Only the runtime knows whether the graph loads with the cheaper guards. If the graph has external data,
+  // it is loaded from `file`, which lies beside that.
+  absl::StatusOr<std::unique_ptr<Model>> LoadGuarded(const fs::path& optimized, const fs::path& file) const {
+    const auto load = [&](Handover handover) -> absl::StatusOr<std::unique_ptr<Model>> {
+      const absl::StatusOr<std::string> bytes = Guarded(optimized, handover);
+      if (!bytes.ok()) return bytes.status();
+      if (file.empty()) return LoadOnnx(std::string_view(*bytes), classes_, true);
+      if (absl::Status written = WriteFile(file, *bytes); !written.ok()) return written;
+      return LoadOnnx(file, classes_, true);
+    };
+    absl::StatusOr<std::unique_ptr<Model>> model = load(Handover::kReshape);
+    if (absl::IsInvalidArgument(model.status())) return load(Handover::kCopy);
+    return model;
+  }
+
+  // A model of one file needs no folder that can be written, unless it outgrows one file as it is optimized.
   absl::StatusOr<std::unique_ptr<Model>> LoadWhole(std::string bytes) const {
-    if (needs_guards_) {
-      const int scratch = memfd_create("tariff-model", MFD_CLOEXEC);
-      if (scratch < 0) return absl::ErrnoToStatus(errno, "cannot make a file in memory");
-      const absl::Status guarded =
-          Guard(std::string_view(bytes), absl::StrCat("/proc/self/fd/", scratch), bytes);
-      close(scratch);
-      if (!guarded.ok()) return guarded;
-    }
-    return LoadOnnx(std::string_view(bytes), classes_, needs_guards_);
+    if (!needs_guards_) return LoadOnnx(std::string_view(bytes), classes_, false);
+    const int scratch = memfd_create("tariff-model", MFD_CLOEXEC);
+    if (scratch < 0) return absl::ErrnoToStatus(errno, "cannot make a file in memory");
+    const absl::Cleanup close_scratch = [&] { close(scratch); };
+    const fs::path optimized = absl::StrCat("/proc/self/fd/", scratch);
+    const absl::Status written = OptimizeOnnx(std::string_view(bytes), optimized);
+    if (absl::IsOutOfRange(written)) return LoadCopy(bytes);
+    if (!written.ok()) return written;
+    std::string().swap(bytes);
+    return LoadGuarded(optimized, {});
   }
 
   // ONNX Runtime maps external data into memory, so the next version would be written into this one as it
   // serves. A copy that has been deleted cannot change.
-  absl::StatusOr<std::unique_ptr<Model>> LoadCopy(std::string& bytes) const {
+  absl::StatusOr<std::unique_ptr<Model>> LoadCopy(const std::string& bytes) const {
     std::error_code error;
     std::string folder = fs::temp_directory_path(error) / "tariff-model-XXXXXX";
     if (error || mkdtemp(folder.data()) == nullptr)
@@ -196,11 +211,9 @@ class OnnxFile final : public ModelSource {
     if (absl::Status written = WriteFile(copy, bytes); !written.ok()) return written;
     if (!needs_guards_) return LoadOnnx(copy, classes_, false);
     // Its name is random, so no file of the model's has it.
-    const fs::path guarded = folder / fs::path(folder).filename();
-    absl::Status written = Guard(copy, guarded, bytes);
-    if (written.ok()) written = WriteFile(guarded, bytes);
-    if (!written.ok()) return written;
-    return LoadOnnx(guarded, classes_, true);
+    const fs::path optimized = folder / fs::path(folder).filename();
+    if (absl::Status written = OptimizeOnnx(copy, optimized); !written.ok()) return written;
+    return LoadGuarded(optimized, optimized.string() + ".guarded");
   }
 
   const fs::path file_;

@@ -216,6 +216,9 @@ absl::Status OptimizeOnnx(const OnnxSource& source, const std::filesystem::path&
   });
   return absl::OkStatus();
 } catch (const Ort::Exception& error) {
+  if (std::holds_alternative<std::string_view>(source) &&
+      absl::StrContains(error.what(), "serialization failed"))
+    return absl::OutOfRangeError(error.what());
   return absl::InvalidArgumentError(error.what());
 }
 

@@ -21,7 +21,8 @@ using OnnxSource = std::variant<std::string_view, std::filesystem::path>;
 // that is `optimized` runs node for node as it is.
 absl::StatusOr<std::unique_ptr<Model>> LoadOnnx(const OnnxSource& source, const ClassPlaces& classes,
                                                 bool optimized);
-// Writes the model as a session would run it on this machine. Any external data goes beside it.
+// Writes the model as a session would run it on this machine. If it comes from a file, its weights go
+// beside it. If not, fails as out of range when they outgrow one file.
 absl::Status OptimizeOnnx(const OnnxSource& source, const std::filesystem::path& to);
 
 }  // namespace tariff::models

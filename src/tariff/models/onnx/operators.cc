@@ -18,7 +18,8 @@ constexpr std::string_view kRightAndFull =
     "LabelEncoder LayerNormalization LogSoftmax QuantizeLinear Reshape ScatterElements ScatterND Shape "
     "SimplifiedLayerNormalization Size SkipLayerNormalization Softmax Squeeze Transpose Trilu Unsqueeze ";
 constexpr std::string_view kOnlyRight =
-    " Compress ConstantOfShape Expand If Loop NonZero Pad Range Slice Split SplitToSequence Tile ";
+    " Compress ConcatFromSequence ConstantOfShape Expand If Loop NonZero Pad Range SequenceAt "
+    "SequenceConstruct SequenceInsert Slice Split SplitToSequence Tile ";
 constexpr std::string_view kProducts =
     " DynamicQuantizeMatMul FusedGemm FusedMatMul Gemm MatMul MatMulInteger MatMulIntegerToFloat ";
 constexpr std::string_view kOnlyFull =

@@ -47,3 +47,20 @@ Simulated coordinators also keep their folders by default, and now [read them be
 - A disk whose reads hang too may freeze a guard's report. With most coordinators' folders hung, commands blame the store.
 - A gateway that resumed from a pause once refused a fresh unary call after 14 of its 1,500 ms.
 - One check script replaces two of three voters with no `--accept-loss`, and expects the fleet to go on. That is [the loss](folders-in-doubt.md) that another script shows, so the fleet now waits. With the flag it passes.
+
+## What the fixes cost
+
+These are runs of `bench/one_machine.py 4x4x12 --load 0.7 --trip 100`, which is 352,800 requests a second, on 32 virtual cores of an AMD EPYC. The two builds ran in turn, and nothing else ran.
+
+| | 0.6.0 | after the fixes |
+| --- | --- | --- |
+| stolen, % | 0.1, 5.2, 13.0 | 0.4, 3.0, 1.4 |
+| µs of processor time a request | 26, 29, 29 | 28, 28, 28 |
+| p99, ms | 11, 15, 31 | 12, 14, 13 |
+| share | 0.999, 0.999, 0.970 | 0.999 in each |
+| refused of 4,231,848 | 0, 0, 14,555 | 0 in each |
+
+So any cost lies within the spread, though the two quietest runs differ by 2 µs. That path has one product and no HTTP. The cost of the health probes was not timed.
+
+On a Xeon of 2.1 GHz, the whole build took 175 processor-minutes, and the programs alone 86. Most of that is parsing headers: one matcher's file took 9.9 s to parse and 13.0 s to compile.
+A precompiled header of the libraries saved about a fifth with GCC. With Clang, `-O1` and the protocol's headers too, it halved the time. Neither was adopted.

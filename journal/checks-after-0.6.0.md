@@ -27,6 +27,22 @@ The scripts of the original bugs passed throughout, and so did the tests. What f
 
 The four later checks also read each test that the first fixes had changed. They found two weaker: the test of a process's drain, and the fuzzer's check of JSON. Both were made strict again.
 
+| test that went | why | its successor | read by someone else |
+| --- | --- | --- | --- |
+| `EarlierRelease.*`, three | They guessed the release of nodes that are now refused. | `EarlierRelease.GetsNoVersion`, `.UnlessItIsTheLast` | Yes. The successors leave out coordinators. |
+| `FullFoldersInAnUpgrade.*` | It needs a voting coordinator of 0.5.0. | none | Yes |
+| `LastVersion.IsKept*IgnoredIfDamaged` | It expected a damaged file to pass for an empty folder. | `SavedVersion.*` | Yes |
+| `*GoOnOnceTheLostNamesStartWithEmptyFolders` | It expected an empty folder to count as consent. | `*WaitBesideEmptyFolders*`, and the old body with `--accept-loss` | Yes |
+| `test_a_change_that_such_a_snapshot_took_unheard*` | It expected a snapshot to go on unasked. | The same, after `machines recover --accept-loss` | Yes |
+| `test_a_host_stops_a_snapshot*` | It let the snapshot take changes until a host spoke. | `test_a_snapshot_of_the_only_voter_takes_no_change*` | Yes |
+| `test_a_host_that_was_drained_under_its_process_id*` | It needs nodes of 0.5.0. | `test_a_drain_of_a_process_holds_its_machine*` | Only before it was made stricter |
+| `StagedGateway.GivesEachSideItsOwnName*` | It expected the translation that misnamed depths. | `StagedGateway.PassesOnTheName*` | No |
+
+The last changes to `tests/failures/census_test.cc` and `tests/budget/rules_test.cc` came after those readings.
+
+**Two exceptions in the guarantees grew, and both are open bugs.** A call that is running at a cut could always outlast it, but the page had admitted that only of deep cuts.
+The other is new: [the mend of a first cap's outage](unknown-hosts.md) lets hosts that the census lacks take a fleet past its cap. That trades an outage for a rare overspend, which is the wrong way round, and it has no test.
+
 The lab starts every coordinator with `--accept-loss`, since its random faults empty folders and expect no operator. So no scenario meets the wait for an empty folder, and only `OldFolderAndOldStore.*` and `test_old_folders.py` do. The flag should follow the fault that empties a disk.
 Simulated coordinators also keep their folders by default, and now [read them beside a restore](unknown-folders.md#a-gain-that-we-did-not-plan). Tests of restores that nobody recalls, other than those of the census, may therefore try less than they did.
 
